@@ -12,6 +12,7 @@ use std::time::Duration;
 use archive::{Archive, ArchiveFiles};
 use model::call::Call;
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState};
+use protocol::ClusterState;
 use tokio::time::sleep;
 
 use crate::{Leader, Route};
@@ -78,19 +79,25 @@ impl Leader {
     /// Has a copy on that host archive no commits, which only shows that it can write there.
     async fn try_archive_from(&self, host: HostId, location: &str) -> Option<()> {
         let state = &self.applied().state;
+        let (segment, route) = self.route_to_member_on(state, host).await?;
+        let call = ArchiveFiles {
+            location: location.to_owned(),
+            record: 0,
+            after: Some(state.commit()),
+            stamp: route.stamp(state, segment, None),
+            beyond_repair: Vec::new(),
+            storages: None,
+            leader_checks_horizon: true,
+        };
+        self.call_primary(segment, route, call).await.ok().map(drop)
+    }
+
+    /// Any primary or mirror on that host that may answer a read.
+    pub(crate) async fn route_to_member_on(&self, state: &ClusterState, host: HostId) -> Option<(SegmentId, Route)> {
         for (segment, _) in state.copies_on(host) {
             let is_mirror = state.membership(segment).mirror.is_some_and(|mirror| mirror.place.host == host);
             if let Some(route) = self.read_route(segment, is_mirror).await.ok().filter(|route| route.host == host) {
-                let call = ArchiveFiles {
-                    location: location.to_owned(),
-                    record: 0,
-                    after: Some(state.commit()),
-                    stamp: route.stamp(state, segment, None),
-                    beyond_repair: Vec::new(),
-                    storages: None,
-                    leader_checks_horizon: true,
-                };
-                return self.call_primary(segment, route, call).await.ok().map(drop);
+                return Some((segment, route));
             }
         }
         None
@@ -98,6 +105,6 @@ impl Leader {
 }
 
 /// Whether the store did not answer or refused, or a folder is not mounted.
-fn is_out_of_reach(error: &SqlError) -> bool {
+pub(crate) fn is_out_of_reach(error: &SqlError) -> bool {
     [SqlState::SYSTEM_ERROR, SqlState::UNDEFINED_FILE].contains(&error.state)
 }

@@ -26,6 +26,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive_calls::{Backup, PruneArchive, SetArchive, StopArchive, Unfence};
+use crate::archive_setting::Setting;
 use crate::{Leader, Route};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -48,8 +49,7 @@ pub(crate) struct Archiver {
     /// The backups that wait for the next round.
     waiting: Mutex<Vec<(Backup, oneshot::Sender<Result<Archived>>)>>,
     wake: Notify,
-    /// Ends the round that is under way, which is for an archive that has been replaced.
-    replaced: Notify,
+    pub(crate) setting: Setting,
     pruning: tokio::sync::Mutex<()>,
     /// Held during a round.
     round: tokio::sync::Mutex<()>,
@@ -106,7 +106,7 @@ fn no_archive() -> SqlError {
 
 /// What operators ask for.
 impl Leader {
-    pub(crate) async fn set_archive(&self, call: SetArchive) -> Result<()> {
+    pub(crate) async fn set_archive(self: &Arc<Self>, call: SetArchive) -> Result<()> {
         self.require_current_log().await?;
         let present = self.applied().state.archive_settings().cloned();
         let present = present.or(call.location.clone().map(ArchiveSettings::at)).ok_or_else(no_archive)?;
@@ -121,12 +121,12 @@ impl Leader {
         archive.claim(self.log.peers.config.cluster_id).await?;
         let has_moved = settings.location != present.location;
         let left_at = if has_moved { self.record_left_in(&archive).await? } else { None };
-        self.note(ArchiveChange::Configure { settings, at: self.log.clock.now() }).await?;
-        if has_moved {
-            self.archiver.replaced.notify_waiters();
-        }
-        if let Some(number) = left_at {
-            self.note(ArchiveChange::Announce(number)).await?;
+        let replaces = self.applied().state.archive_settings().is_some_and(|it| it.location != settings.location);
+        let change = ArchiveChange::Configure { settings, at: self.log.clock.now() };
+        if has_moved || replaces {
+            self.replace_archive([change].into_iter().chain(left_at.map(ArchiveChange::Announce)).collect()).await?;
+        } else {
+            self.note(change).await?;
         }
         self.archiver.wake.notify_one();
         Ok(())
@@ -141,18 +141,15 @@ impl Leader {
         Ok(last.filter(is_own).map(|last| last.number))
     }
 
-    pub(crate) async fn stop_archive(&self, _: StopArchive) -> Result<()> {
-        self.decree(Command::Archive(ArchiveChange::Stop)).await?;
-        self.archiver.replaced.notify_waiters();
-        Ok(())
+    pub(crate) async fn stop_archive(self: &Arc<Self>, _: StopArchive) -> Result<()> {
+        self.replace_archive(vec![ArchiveChange::Stop]).await
     }
 
-    pub(crate) async fn unfence(&self, _: Unfence) -> Result<bool> {
+    pub(crate) async fn unfence(self: &Arc<Self>, _: Unfence) -> Result<bool> {
+        self.require_current_log().await?;
         let was_fenced = self.applied().state.fenced_by().is_some();
-        self.decree(Command::Archive(ArchiveChange::Unfence)).await?;
         if was_fenced {
-            // The round that is under way would still say that the cluster has stopped.
-            self.archiver.replaced.notify_waiters();
+            self.replace_archive(vec![ArchiveChange::Unfence]).await?;
         }
         Ok(was_fenced)
     }
@@ -217,11 +214,12 @@ impl Leader {
 /// What runs in the background.
 impl Leader {
     pub(crate) async fn keep_archive(self: &Arc<Self>) -> Infallible {
+        let setting = &self.archiver.setting;
         tokio::select! {
             never = self.run_rounds() => never,
-            never = self.limit_hold() => never,
+            never = setting.restart_when_replaced(|| self.limit_hold()) => never,
             never = self.hand_over_if_cut_off_from_archive() => never,
-            never = self.watch_for_fence() => never,
+            never = setting.restart_when_replaced(|| self.watch_for_fence()) => never,
             never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
             never = self.rebuild_destroyed_segments() => never,
@@ -249,25 +247,29 @@ impl Leader {
             pause_points::reach("archive").await;
             let began = Instant::now();
             let wants_base = backups.iter().any(|(backup, _)| backup.is_full);
-            let outcome = tokio::select! {
-                outcome = self.run_round(wants_base, last_success.is_none()) => outcome,
-                () = self.archiver.replaced.notified() => Err(SqlError::interrupted("the archive was replaced")),
+            let may_be_retry = last_success.take().is_none();
+            let round = async {
+                let outcome = self.run_round(wants_base, may_be_retry).await;
+                match &outcome {
+                    Ok(_) => (last_success, interrupted_since) = (Some(began), None),
+                    Err(error)
+                        if error.retry == Retry::AfterInterruption
+                            && interrupted_since.get_or_insert_with(Instant::now).elapsed() < INTERRUPTION_TIMEOUT =>
+                    {
+                        return None;
+                    }
+                    Err(error) => {
+                        self.note_failure(&error.message).await;
+                        retry_at = Instant::now() + RETRY_INTERVAL;
+                        backups.append(&mut self.archiver.waiting.lock());
+                    }
+                }
+                Some(outcome)
             };
-            last_success = outcome.is_ok().then_some(began);
-            match &outcome {
-                Ok(_) => interrupted_since = None,
-                Err(error)
-                    if error.retry == Retry::AfterInterruption
-                        && interrupted_since.get_or_insert_with(Instant::now).elapsed() < INTERRUPTION_TIMEOUT =>
-                {
-                    self.archiver.waiting.lock().append(&mut backups);
-                }
-                Err(error) => {
-                    self.note_failure(&error.message).await;
-                    retry_at = Instant::now() + RETRY_INTERVAL;
-                    backups.append(&mut self.archiver.waiting.lock());
-                }
-            }
+            let Some(outcome) = self.archiver.setting.until_replaced(round).await.flatten() else {
+                self.archiver.waiting.lock().append(&mut backups);
+                continue;
+            };
             for (_, answer) in backups {
                 let _caller_has_left = answer.send(outcome.clone().map_err(|error| error.retry(Retry::Never)));
             }

@@ -244,6 +244,11 @@ impl Leader {
 }
 
 impl Follower {
+    /// Whether the last catch-up failed, or the present one is slow.
+    pub(crate) fn is_held_up(&self) -> bool {
+        self.error.lock().is_some() || self.busy_since.lock().is_some_and(|since| since.elapsed() > BEHIND_AFTER)
+    }
+
     fn count_rows(&self, commit: CommitNumber, changed: Vec<(StorageId, u64)>, is_live: impl Fn(StorageId) -> bool) {
         let (latest, counts) = &mut *self.changed_rows.lock();
         *latest = commit;

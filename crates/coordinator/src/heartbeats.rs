@@ -158,6 +158,10 @@ impl HeartbeatDriver {
         self.detector.lock().is_degraded(host)
     }
 
+    pub fn note_cut_off_from_source(&self, hosts: BTreeSet<HostId>) {
+        self.detector.lock().note_cut_off_from_source(hosts);
+    }
+
     pub fn is_unfit_for_sessions(&self, host: HostId, disk_trouble: Duration) -> bool {
         self.detector.lock().is_unfit_for_sessions(self.now(), host, disk_trouble)
     }

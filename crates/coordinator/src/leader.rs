@@ -179,6 +179,7 @@ impl Leader {
             never = self.drain_coordinators() => match never {},
             never = self.keep_archive() => match never {},
             never = self.keep_following() => match never {},
+            never = self.work_round_hosts_without_source() => match never {},
             never = self.keep_fencing() => match never {},
             never = self.keep_timeline() => match never {},
             () = self.compact_untidy_tables() => {}

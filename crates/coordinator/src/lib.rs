@@ -35,6 +35,7 @@
 
 mod archive_calls;
 mod archive_reach;
+mod archive_setting;
 mod archiving;
 mod checkups;
 mod clients;
@@ -66,6 +67,7 @@ mod rollback;
 mod roster_file;
 mod routes;
 mod snapshot;
+mod source_reach;
 mod spreading;
 mod succession;
 mod tid_aliases;

@@ -4,6 +4,9 @@
 //! cluster that still runs sees that within a second, stops writes and archives a *final* record. If that comes in time,
 //! nothing is lost. One commit then moves the sequences ahead, and ends the following.
 //!
+//! A write cannot be called back, and one that gets no answer may land at any later time. So the fence is sent only to an
+//! archive that has just taken another write, and any refusal after that says that the old cluster may stop.
+//!
 //! Invariant: unless the operator accepts the loss, the cluster takes writes only once its own fence is in the archive.
 //! A final record counts only if it was written during this call, since the old cluster may have been unfenced after
 //! an earlier one.
@@ -24,13 +27,36 @@ const MAX_LOSS: Duration = Duration::from_secs(60);
 /// With two of this and of the next, and one of each wait, a promotion stays within a minute.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
 const FENCE_TIMEOUT: Duration = Duration::from_secs(8);
+const FENCE_LOOK_TIMEOUT: Duration = Duration::from_secs(3);
 const FINAL_RECORD_WAIT: Duration = Duration::from_secs(5);
 const PAGE_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const FENCE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const FENCE_WARNING: &str = "The fence has been sent to the archive, so the old cluster has stopped taking writes, or may \
+    stop at any time. To give the promotion up, run `ledgerline archive unfence` there if it has, and give it a new archive.";
 
 impl Leader {
     pub(crate) async fn promote(self: &Arc<Self>, Promote { accepts_loss }: Promote) -> Result<Promotion> {
+        let mut has_sent_fence = false;
+        match self.try_promotion(accepts_loss, &mut has_sent_fence).await {
+            Err(error)
+                if error.retry != Retry::AfterInterruption && (has_sent_fence || self.finds_own_fence().await) =>
+            {
+                let hint = format!("{} {FENCE_WARNING}", error.hint.as_deref().unwrap_or_default());
+                Err(error.hint(hint.trim_start()))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// An earlier attempt may have left one, and been interrupted.
+    async fn finds_own_fence(&self) -> bool {
+        let look = async { open(&self.as_follower()?.source).await?.fence().await };
+        let own = self.log.peers.config.cluster_id;
+        matches!(within(FENCE_LOOK_TIMEOUT, look).await, Ok(Some(fence)) if fence.cluster == own)
+    }
+
+    async fn try_promotion(self: &Arc<Self>, accepts_loss: bool, has_sent_fence: &mut bool) -> Result<Promotion> {
         self.require_current_log().await?;
         let state = &self.applied().state;
         if let (None, Some(promotion)) = (state.follower(), state.promotion())
@@ -58,16 +84,21 @@ impl Leader {
         }
 
         let mut end = start.record;
-        let fence = async {
-            end = open(&start)
-                .await?
-                .last_record(Some(self.as_follower()?.source.record))
-                .await?
-                .map_or(end, |last| last.number);
-            self.put_fence(&start).await
+        let prepare = async {
+            let archive = open(&start).await?;
+            archive.check_writable().await?;
+            end = archive.last_record(Some(self.as_follower()?.source.record)).await?.map_or(end, |last| last.number);
+            Ok(archive)
         };
-        let fence = within(FENCE_TIMEOUT, fence).await;
-        fence.iter().try_for_each(|fence| self.check_is_own(fence, &start))?;
+        let fence = async {
+            let archive = within(FENCE_TIMEOUT, prepare).await?;
+            *has_sent_fence = true;
+            within(FENCE_TIMEOUT, archive.put_fence(self.log.peers.config.cluster_id)).await
+        };
+        let fence = fence.await;
+        if let Ok(fence) = &fence {
+            self.check_is_own(fence, &start).inspect_err(|_| *has_sent_fence = false)?;
+        }
         let has_fenced = fence.is_ok();
         unless_accepted(fence.map(drop))?;
         let mut is_lossless = false;
@@ -75,7 +106,7 @@ impl Leader {
             pause_points::reach("promotion").await;
             let is_final = self.take_last_records(Some(end)).await;
             is_lossless = matches!(is_final, Ok(true));
-            unless_accepted(is_final.map(drop).map_err(|error| error.context("the fence has been written")))?;
+            unless_accepted(is_final.map(drop))?;
         }
 
         let _or_else_in_the_background = timeout(PAGE_WAIT, self.await_first_page()).await;

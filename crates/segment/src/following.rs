@@ -21,6 +21,10 @@ type Changes = BTreeMap<FileId, NetChange>;
 
 pub async fn follow_files(server: Arc<Server>, call: FollowFiles) -> Result<Vec<(StorageId, u64)>> {
     let downloader = Downloader::begin(server.clone(), &call.stamp, &call.source, false).await?;
+    if call.stamp.own.is_none() {
+        // The leader only asks whether this host can read the archive.
+        return Ok(Vec::new());
+    }
     let translation = Translation { salt: call.salt, segments: call.segments };
     let is_wanted = |from, storage| {
         call.storages.binary_search(&storage).is_ok()

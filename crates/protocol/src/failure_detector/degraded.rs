@@ -31,6 +31,8 @@ pub(super) struct DegradedHosts {
     links: Links,
     /// The hosts that cannot connect with several others. They count as degraded too.
     pub isolated: BTreeSet<HostId>,
+    /// A follower's hosts that cannot read the archive which it follows. They are not degraded, since they can be mirrors.
+    pub cut_off_from_source: BTreeSet<HostId>,
 }
 
 impl DegradedHosts {

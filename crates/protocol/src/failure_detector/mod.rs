@@ -99,6 +99,11 @@ impl FailureDetector {
         self.cuts.leaders_host = Some(host);
     }
 
+    /// Replaces the hosts that cannot read the archive which the cluster follows. Their primaries switch over.
+    pub fn note_cut_off_from_source(&mut self, hosts: BTreeSet<HostId>) {
+        self.degraded.cut_off_from_source = hosts;
+    }
+
     /// Replaces what is known of the coordinators that answer the leader, which is one of them.
     pub fn note_coordinators(&mut self, reports: Vec<CoordinatorReport>) {
         self.cuts.coordinators = reports;

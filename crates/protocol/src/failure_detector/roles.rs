@@ -294,11 +294,16 @@ impl<'a> Roles<'a> {
     }
 
     /// The member that is nearer home leads, unless it alone has shed history. UNDROP, CLONE and writes read the past on the primary.
+    /// But a follower's primary must above all read the archive.
     fn should_mirror_lead(&mut self, primary: Member, primarys: &Report, mirror: Member) -> bool {
         let mirrors_floor = self.answer_of(mirror).and_then(|mirrors| mirrors.shed_floor);
         let has_shed_alone = primarys.shed_floor.is_some() && mirrors_floor.is_none();
         let since = has_shed_alone.then(|| self.trouble.has_shed_alone_since.unwrap_or(self.now));
         self.trouble.has_shed_alone_since = since;
+        let is_cut_off = |member: Member| self.degraded.cut_off_from_source.contains(&member.place.host);
+        if is_cut_off(primary) != is_cut_off(mirror) {
+            return is_cut_off(primary);
+        }
         let is_nearer_home = self.membership().rank(mirror.place) < self.membership().rank(primary.place);
         since.is_some_and(|since| self.now >= since + UNEVEN_HISTORY)
             || (is_nearer_home && mirrors_floor <= primarys.shed_floor)
