@@ -11,5 +11,5 @@
   | The primary reads through its mirror | A second path for every read of the archive, and the leader would still have to move. |
   | Switch over at the first failure | An archive that is down for all would pass the roles round. |
 - **Test.** The reproduction of this name, for a standby's host and for the leader's.
-- **Cost.** A small read for each host every 2 s, only while the follower is held up or a host is cut off. A new leader finds such a host afresh. A mount that hangs is known only after two timeouts of 30 s, which no test covers.
+- **Cost.** A small read for each host every 2 s, only while the follower is held up or a host is cut off. A new leader finds such a host afresh. Reads that hang are known only after two timeouts of 30 s. In one run each on a busy machine, the follower then stood still for 72 s, or for 140 s if it was the leader's host. No test covers that.
   The first copy, before the cluster follows, still needs every host to read the archive.
