@@ -37,6 +37,7 @@
 mod accept_loss;
 mod archive_calls;
 mod archive_reach;
+mod archive_setting;
 mod archiving;
 mod checkups;
 mod clients;
@@ -70,6 +71,7 @@ mod rollback;
 mod roster_file;
 mod routes;
 mod snapshot;
+mod source_reach;
 mod spreading;
 mod succession;
 mod tid_aliases;

@@ -299,6 +299,7 @@ impl<'a> Roles<'a> {
     }
 
     /// The member that is nearer home leads, unless it alone has shed history. UNDROP, CLONE and writes read the past on the primary.
+    /// But a follower's primary must above all read the archive.
     ///
     /// A home can replace only the mirror. So history keeps no stand-in in the lead once a home is ready, which has that history too.
     fn should_mirror_lead(&mut self, primary: Member, primarys: &Report, mirror: Member) -> bool {
@@ -306,6 +307,10 @@ impl<'a> Roles<'a> {
         let has_shed_alone = primarys.shed_floor.is_some() && mirrors_floor.is_none();
         let since = has_shed_alone.then(|| self.trouble.has_shed_alone_since.unwrap_or(self.now));
         self.trouble.has_shed_alone_since = since;
+        let is_cut_off = |member: Member| self.degraded.cut_off_from_source.contains(&member.place.host);
+        if is_cut_off(primary) != is_cut_off(mirror) {
+            return is_cut_off(primary);
+        }
         let rank = |member: Member| self.membership().rank(member.place);
         let is_nearer_home = rank(mirror) < rank(primary);
         let is_ready_home = |(copy, its)| rank(copy) < 2 && self.is_ready_to_join(copy, its, primarys);
