@@ -50,7 +50,7 @@ mod write_gate;
 
 pub use custody::{Claims, Custody};
 pub use dials::{CoordinatorReport, FailedDial, Peer};
-pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
+pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts, SHARED_SLOW_STREAK};
 pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};
 pub use host_speeds::HostLoad;
 pub use host_weights::USUAL_WEIGHT;

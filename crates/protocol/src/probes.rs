@@ -42,14 +42,16 @@ impl ClusterLayout {
     /// The copies that the one at `here` probes, and that probe it. Neighbours do so at every heartbeat, since a commit
     /// waits on that link. Other pairs take turns, so that a host's work does not grow with the cluster.
     pub fn probed_by(&self, here: Place) -> Vec<ProbeTarget> {
-        let mut homes: Vec<Place> = self.homes.iter().flatten().copied().collect();
+        let hosts = self.host_count();
+        let shared_segments = self.homes.iter().filter(|pair| pair.iter().any(|home| home.host == here.host));
+        let neighbours: BTreeSet<HostId> = shared_segments.flatten().map(|home| home.host).collect();
+        // After a change of layout the leader does this for every copy, so it sorts no more than it must.
+        let is_tried = |home: &Place| hosts <= MAX_HOSTS_ALL_PROBED || neighbours.contains(&home.host);
+        let mut homes: Vec<Place> = self.homes.iter().flatten().copied().filter(is_tried).collect();
         homes.sort_unstable();
         let by_host = || homes.chunk_by(|a, b| a.host == b.host);
         let Some(own_homes) = by_host().find(|homes| homes[0].host == here.host) else { return Vec::new() };
-        let shared_segments = self.homes.iter().filter(|pair| pair.iter().any(|home| home.host == here.host));
-        let neighbours: BTreeSet<HostId> = shared_segments.flatten().map(|home| home.host).collect();
 
-        let hosts = self.host_count();
         let turn = (HEARTBEAT * hosts.div_ceil(PROBES_A_HEARTBEAT).into()).min(MAX_PROBE_INTERVAL);
         let bandwidth_probe_interval =
             BANDWIDTH_PROBE_EVERY * hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MAX_BANDWIDTH_PROBE_SLOWDOWN).into();
@@ -57,8 +59,7 @@ impl ClusterLayout {
             let other = their_homes[0].host;
             let prober = |homes: &[Place]| homes[(usize::from(here.host.0) + usize::from(other.0)) % homes.len()];
             let is_neighbour = neighbours.contains(&other);
-            let is_tried = other != here.host && (is_neighbour || hosts <= MAX_HOSTS_ALL_PROBED);
-            (is_tried && prober(own_homes) == here).then(|| ProbeTarget {
+            (other != here.host && prober(own_homes) == here).then(|| ProbeTarget {
                 place: prober(their_homes),
                 interval: if is_neighbour { HEARTBEAT } else { turn },
                 bandwidth_probe_interval: is_neighbour.then_some(bandwidth_probe_interval),

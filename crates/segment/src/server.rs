@@ -189,9 +189,10 @@ impl Server {
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
         let (load, processors) = self.load.lock().read(executor);
-        let delays_only_a_load = self.store.has_loaded_within(LOAD_GRACE) && !self.store.has_prepared();
+        // Any open writer may be a load. One that sorts or groups first has sent this copy nothing yet.
+        let delays_only_a_load = self.has_writers.load(Ordering::Relaxed) && !self.store.has_prepared();
         let excused = |trouble: Duration| match delays_only_a_load && trouble < LOAD_GRACE {
-            true => trouble.min(protocol::HEARTBEAT),
+            true => trouble.min(protocol::SHARED_SLOW_STREAK),
             false => trouble,
         };
         Ok(Ok(Report {

@@ -6,7 +6,6 @@
 //! fails, as if the copy had never had it.
 
 use std::collections::{BTreeMap, HashSet};
-use std::time::{Duration, Instant};
 
 use model::{StatementNumber, TxnId};
 use roaring::RoaringBitmap;
@@ -21,7 +20,6 @@ pub(crate) struct Attempts {
     pub abandoned: RoaringBitmap,
     /// By the statements that wrote them, whether or not those have finished.
     files: BTreeMap<u32, Vec<FileId>>,
-    last_file_at: Option<Instant>,
 }
 
 impl Attempts {
@@ -36,15 +34,7 @@ impl Attempts {
 impl Store {
     /// Notes which statement has written a file, here or on the primary.
     pub fn note_written(&self, statement: StatementNumber, file: &FileRecord) {
-        let mut state = self.state.lock();
-        let attempts = state.attempts.entry(file.id.txn).or_default();
-        attempts.note(statement.0, file);
-        attempts.last_file_at = Some(Instant::now());
-    }
-
-    /// Whether a transaction that is still open has written a data file within the last `period`.
-    pub fn has_loaded_within(&self, period: Duration) -> bool {
-        self.state.lock().attempts.values().filter_map(|it| it.last_file_at).any(|at| at.elapsed() < period)
+        self.state.lock().attempts.entry(file.id.txn).or_default().note(statement.0, file);
     }
 
     /// Forgets some statements. Their files go at the next [`Store::tidy`], even those that are finished later.

@@ -19,7 +19,8 @@ use crate::{LinkSpeed, Report};
 /// each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// One copy's word needs longer. With a heartbeat and the start of a tail, this holds commits for under five seconds.
-const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
+/// A copy whose slow flushes delay no commit reports no more than this for a while, and so only seconds another's word.
+pub const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
 
 type ReportsByHost<'a> = BTreeMap<HostId, Vec<&'a Report>>;
 
@@ -48,7 +49,9 @@ impl DegradedHosts {
             let has_slow_network = mostly_slow.contains(&host) && !its.iter().any(|report| report.is_network_busy);
             // The copies on one of several disks lose their roles one by one.
             let on_its_disk = || its.iter().filter(|report| !report.has_separate_disk);
-            let has_slow_disk = on_its_disk().filter(|report| report.slow_streak > long_streak).count() >= 2;
+            let slow = on_its_disk().filter(|report| report.slow_streak > long_streak).count();
+            let excused = on_its_disk().filter(|report| report.slow_streak == SHARED_SLOW_STREAK).count();
+            let has_slow_disk = slow + excused >= 2 && (slow > 0 || is_known);
             // One copy's trouble costs only that copy its role.
             let mut troubles: Vec<_> =
                 on_its_disk().filter(|it| has_failing_disk(it)).flat_map(|it| it.disk_trouble).collect();

@@ -32,6 +32,7 @@ use roaring::RoaringBitmap;
 use self::absence::PlannedAbsence;
 use self::cuts::Cuts;
 use self::degraded::DegradedHosts;
+pub use self::degraded::SHARED_SLOW_STREAK;
 use self::disk_budget::DiskBudget;
 pub use self::penalty::Penalty;
 pub use self::restarts::Restarts;
@@ -223,6 +224,7 @@ impl FailureDetector {
             self.sightings.expect_exactly(now, state.copies());
             self.sightings.hosts.note_racks(state.layout().racks().into_values().collect());
         }
+        self.sightings.excuse_first_round();
         self.sightings.hosts.review(now);
         self.cuts.review(now, state, &self.sightings);
         self.degraded.review(now, &self.sightings);

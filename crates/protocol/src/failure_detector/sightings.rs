@@ -1,6 +1,7 @@
 //! When each copy last answered, and what it said.
 //!
-//! Invariant: silence is counted only while the leader was listening for that copy.
+//! Invariant: silence is counted only while the leader was listening for that copy. A new leader has to dial them all, so it is
+//! not taken to listen for the last while first answers are still coming in.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub(super) struct Sightings {
     pub hosts: Hosts,
     /// When the host process last answered, for the hosts that were asked because they had no copy.
     host_processes: BTreeMap<HostId, Duration>,
+    /// The latest of the first answers that have followed each other closely since the election.
+    first_round_until: Duration,
 }
 
 impl Sightings {
@@ -63,6 +66,9 @@ impl Sightings {
         let sighting = self.copies.entry((segment, place)).or_default();
         if !was_steady {
             sighting.steady_since = now;
+        }
+        if sighting.report.is_none() && now < self.first_round_until + FRESH {
+            self.first_round_until = now;
         }
         let is_same_process = sighting.report.as_ref().is_some_and(|last| last.incarnation == report.incarnation);
         let delay = if is_same_process { now.saturating_sub(sighting.heard_at + HEARTBEAT) } else { Duration::ZERO };
@@ -109,6 +115,13 @@ impl Sightings {
         let unheard = || Sighting { heard_at: now, ..Sighting::default() };
         self.copies = copies.map(|copy| (copy, old.remove(&copy).unwrap_or_else(unheard))).collect();
         self.hosts.expect_exactly(now, self.copies.keys().map(|(_, place)| place.host).collect());
+    }
+
+    /// Leaves the leader's first round of calls out of the silence of the copies that it has yet to reach.
+    pub fn excuse_first_round(&mut self) {
+        for unheard in self.copies.values_mut().filter(|it| it.report.is_none() && !it.is_refusing) {
+            unheard.heard_at = unheard.heard_at.max(self.first_round_until);
+        }
     }
 
     /// Leaves the last `gap` out of every silence, though never so far that an old report would look fresh.

@@ -25,6 +25,7 @@ mod scenarios;
 mod script;
 mod succession;
 mod takeover;
+mod wide;
 mod witnesses;
 mod work;
 mod world;
