@@ -30,7 +30,7 @@ use crate::cluster_status::{Assignment, DamagedTable};
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
 use crate::following::FollowerStatus;
-use crate::handover::RelayHeartbeats;
+use crate::handover::{RelayHeartbeats, RelayThrough};
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::locks::{Grant, LockBatch, LockStatus};
@@ -38,7 +38,7 @@ use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 use crate::rivals::AnnounceCluster;
 use crate::spreading::SpreadingStatus;
-use crate::succession::{GetClaims, GetFinalLocks, Holding};
+use crate::succession::{GetClaims, Holding};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
 use crate::witness_file::AskWitness;
@@ -47,6 +47,7 @@ use model::version::FormatVersion;
 
 model::formats! {
     call RelayHeartbeats(0 => places: Vec<(Place, Heartbeat)>)
+    #[since(V7)] call RelayThrough { 0 => standby: model::CoordinatorId, 1 => heartbeats: Vec<(Place, Heartbeat)> }
     struct History { 0 => events: Vector<Event>, 1 => forgotten: u64, 2 => term: Term }
     struct Event { 0 => at: SystemTime, 1 => term: Term, 2 => change: Change }
 
@@ -183,7 +184,7 @@ model::formats! {
     #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool, #[advisory(V3)] 1 => passes: Vec<TxnId> }
     #[since(V2)] call CountClients {}
-    #[since(V3)] call GetFinalLocks { 0 => term: Term }
+    // The name "get_final_locks" is taken. Only a leader of version 5 sent it.
     #[since(V6)] call GetClaims { 0 => term: Term }
 
     struct Holding {

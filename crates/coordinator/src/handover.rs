@@ -3,7 +3,8 @@
 //! **It is cut off from some segment.** It has each standby relay its heartbeat to every copy, as SWIM's indirect probe
 //! does, and compares the [`Outage`] that the standby would have with its own. The standby's must be strictly smaller,
 //! several times in a row. So nothing moves when the copies are really down, and a cut that stays as it is cannot pass
-//! the leadership round in a circle.
+//! the leadership round in a circle. A standby that the leader cannot reach is examined through the other. If it is the best,
+//! the leadership goes to that other, which then finds the same.
 //!
 //! **Its host is degraded, or it is unfit.** Raft's own heartbeats are small enough to get through, and the other two are a majority
 //! without its disk. But every plan and every result passes through the leader. In case it is leading itself that slows
@@ -19,7 +20,7 @@ use futures::future::join_all;
 use model::call::{Call, TrafficClass};
 use model::{CoordinatorId, SqlError};
 use parking_lot::Mutex;
-use protocol::{Declined, Heartbeat, Outage, Penalty, Place, Report};
+use protocol::{ClusterState, Declined, Heartbeat, Outage, Penalty, Place, Report};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
@@ -46,7 +47,37 @@ impl Call for RelayHeartbeats {
     const CANCELLABLE: bool = true;
 }
 
+/// Has a standby pass heartbeats on to the other standby, which is to deliver them.
+pub(crate) struct RelayThrough {
+    pub standby: CoordinatorId,
+    pub heartbeats: Vec<(Place, Heartbeat)>,
+}
+
+impl Call for RelayThrough {
+    /// `None` if the other is silent, or is not taking part in Raft.
+    type Reply = Option<<RelayHeartbeats as Call>::Reply>;
+    const NAME: &'static str = "relay_through";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Returns `None` if the standby is silent, or is not taking part in Raft.
+async fn relay(
+    peers: &Peers,
+    standby: CoordinatorId,
+    heartbeats: impl FnOnce() -> Vec<(Place, Heartbeat)>,
+) -> <RelayThrough as Call>::Reply {
+    peers.others().find(|other| *other == standby)?;
+    peers.term_of(standby).await?;
+    peers.call(standby, &RelayHeartbeats(heartbeats()), RELAY_TIMEOUT).await.ok()
+}
+
 pub fn serve(peers: &Arc<Peers>) {
+    let shared = peers.clone();
+    peers.network.handle(move |RelayThrough { standby, heartbeats }| {
+        let peers = shared.clone();
+        async move { Ok(relay(&peers, standby, || heartbeats).await) }
+    });
     let shared = peers.clone();
     peers.network.handle(move |RelayHeartbeats(relayed)| {
         let peers = shared.clone();
@@ -153,21 +184,41 @@ impl Leader {
         self.heartbeats.outage(&self.applied().state)
     }
 
+    /// The outage under each standby that can be examined, with the standby to which this leader would hand over for its sake.
     async fn standbys_outages(&self) -> Vec<(Outage, CoordinatorId)> {
+        let peers = &self.log.peers;
         let ask = async |standby| Some((self.outage_under(standby).await?, standby));
-        join_all(self.log.peers.others().map(ask)).await.into_iter().flatten().collect()
+        let mut outages: Vec<_> = join_all(peers.others().map(ask)).await.into_iter().flatten().collect();
+        if let [(_, near)] = outages[..]
+            && let Some(far) = peers.others().find(|other| *other != near)
+        {
+            outages.extend(self.outage_through(near, far).await.map(|outage| (outage, near)));
+        }
+        outages
     }
 
     /// The outage that there would be if this standby led. `None` if it is silent, or is not taking part in Raft.
     async fn outage_under(&self, standby: CoordinatorId) -> Option<Outage> {
-        self.log.term_of(standby).await?;
-        let applied = self.applied();
-        let relayed = applied.state.copies().map(|(segment, place)| (place, self.heartbeat_for(segment, place)));
-        let relay = RelayHeartbeats(relayed.collect());
-        let answers = self.log.peers.call(standby, &relay, RELAY_TIMEOUT).await.ok()?;
-        let answers = applied.state.copies().zip(answers).filter_map(|(copy, answer)| Some((copy, answer?)));
-        let latest = self.applied();
-        let reports = self.heartbeats.relayed_reports(&latest.state, answers);
-        Some(Outage::given(&applied.state, |segment, place| reports.get(&(segment, place))))
+        let state = &self.applied().state;
+        let answers = relay(&self.log.peers, standby, || self.all_heartbeats(state)).await?;
+        Some(self.outage_given(state, answers))
+    }
+
+    /// The same for a standby that only the other reaches.
+    async fn outage_through(&self, near: CoordinatorId, far: CoordinatorId) -> Option<Outage> {
+        let state = &self.applied().state;
+        let call = RelayThrough { standby: far, heartbeats: self.all_heartbeats(state) };
+        let answers = self.log.peers.call(near, &call, RELAY_TIMEOUT).await.ok()??;
+        Some(self.outage_given(state, answers))
+    }
+
+    fn all_heartbeats(&self, state: &ClusterState) -> Vec<(Place, Heartbeat)> {
+        state.copies().map(|(segment, place)| (place, self.heartbeat_for(segment, place))).collect()
+    }
+
+    fn outage_given(&self, state: &ClusterState, answers: <RelayHeartbeats as Call>::Reply) -> Outage {
+        let answers = state.copies().zip(answers).filter_map(|(copy, answer)| Some((copy, answer?)));
+        let reports = self.heartbeats.relayed_reports(&self.applied().state, answers);
+        Outage::given(state, |segment, place| reports.get(&(segment, place)))
     }
 }

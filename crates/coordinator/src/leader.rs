@@ -111,8 +111,9 @@ impl Leader {
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;
         }
-        let advisory_locks = handovers.succession.locks_of_drained_leader(&log, term).await;
-        let locks = LockManager::after(log.applied.borrow().state.commit());
+        let applied = log.applied.borrow().clone();
+        let locks = LockManager::after(applied.state.commit(), applied.state.committed_marks());
+        drop(applied);
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
         let vouching = Vouching::new(&log.applied.borrow().state, log.continuity.clone());
@@ -151,8 +152,8 @@ impl Leader {
             numbering: Numbering::default(),
         });
         leader.reserve_ids_of(leader.applied().state.catalog());
-        let _depose_when_dropped = handovers.succession.begin(&leader);
-        if !leader.inherit(&handovers.succession, advisory_locks).await {
+        let _depose_when_dropped = crate::succession::Tenure(&leader);
+        if !leader.inherit(&handovers.succession).await {
             return;
         }
         announce(&leader, true);
@@ -252,6 +253,11 @@ impl Leader {
     /// Asks another coordinator for a sign of life, and waits a second for it, or longer on a starved machine.
     pub async fn hears_from(&self, standby: CoordinatorId) -> bool {
         self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
+    }
+
+    /// Whether a standby has just acknowledged one of Raft's heartbeats, which are too small to be lost with large packets.
+    pub fn is_acknowledged_by(&self, standby: CoordinatorId) -> bool {
+        self.log.is_acknowledged_by(standby)
     }
 
     /// Whether it has a majority, and a log that is not known to have lost commits.

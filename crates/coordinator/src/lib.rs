@@ -93,7 +93,7 @@ pub use layout::GetLayout;
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
 pub use local_log::LocalLog;
-pub use locks::{FREED_KEYS_MARK, Grant, HeldLocks, LockBatch, LockHolders, LockStatus, MAX_ROW_LOCKS};
+pub use locks::{FREED_KEYS_MARK, Grant, HeldLocks, LockBatch, LockStatus, MAX_ROW_LOCKS};
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{

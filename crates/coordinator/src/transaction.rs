@@ -14,12 +14,13 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::catalog::CatalogChange;
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, Epoch, LockMode, Lockable, Result, SegmentId, Site, SqlError, SqlState};
 use model::{ObjectId, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{
-    ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote, Watermark,
-    WriteSetDigest,
+    ClusterState, Command, CommitRecord, Marks, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote,
+    Watermark, WriteSetDigest,
 };
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
@@ -282,21 +283,9 @@ impl Transaction {
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown(id)))
     }
 
-    /// A prepare finds the transaction's rows where they are now, and sees only the deletes that have committed. So until
-    /// its own commit, nobody may move those rows, or delete any without its lock. Nothing else is awaited with a turn held.
-    pub(crate) fn turns_to_commit(&self) -> Vec<(Lockable, LockMode)> {
-        let held = self.locks();
-        let roots: BTreeSet<_> = {
-            let applied = self.leader.applied();
-            let root_of = |table| Some(applied.state.catalog().root_table(table)?.id);
-            held.objects_in(&[LockMode::ModifyRows]).filter_map(root_of).collect()
-        };
-        let turn = |root| {
-            let is_alone =
-                self.is_compaction || held.modes_of(Lockable::UnlockedRows(root)).contains(&LockMode::Append);
-            (Lockable::Commit(root), if is_alone { LockMode::Exclusive } else { LockMode::Share })
-        };
-        roots.into_iter().map(turn).collect()
+    /// A session takes its turns before it sends its commit, so that the next leader is told of them. One of release 0.5 does not.
+    pub(crate) fn missing_turns(&self) -> Vec<(Lockable, LockMode)> {
+        self.locks().missing_turns(self.leader.applied().state.catalog(), self.is_compaction)
     }
 
     /// Drops `answer` if the client should stop waiting while the record is still in doubt.
@@ -307,10 +296,12 @@ impl Transaction {
     ) -> Result<CommitNumber> {
         let leader = self.leader.clone();
         if !changes.writes.is_empty() {
-            for (turn, mode) in self.turns_to_commit() {
+            for (turn, mode) in self.missing_turns() {
                 self.lock(turn, mode).await?;
             }
         }
+        let marks = version::allows(FormatVersion::V7)
+            .then(|| if changes.writes.is_empty() { Marks::default() } else { leader.locks.marks_of(self.id) });
         let inherited_in = Some(leader.term()).filter(|term| *term != self.id.term);
         // An earlier leader may have asked any primary.
         let first_asked_in = if inherited_in.is_some() { Epoch(0) } else { leader.applied().state.epoch() };
@@ -327,6 +318,7 @@ impl Transaction {
                 catalog: changes.catalog.clone(),
                 digests,
                 inherited_in,
+                marks: marks.clone(),
             };
             let command = Command::Commit(record);
             let _room_in_log = leader.while_leading(async { Ok(leader.log.await_room_for(&command).await) }).await?;

@@ -108,8 +108,7 @@ impl LeaderHandle {
 
     /// Returns the link on which the query now has its place.
     async fn admit_again(&self, admitted: &Admitted, segments: &[SegmentId]) -> Option<Arc<Link>> {
-        let txn =
-            admitted.txn.filter(|_| admitted.link().ended.is_cancelled() && self.do_transactions_outlast_links())?;
+        let txn = admitted.txn.filter(|_| admitted.link().ended.is_cancelled())?;
         let link = self.locator.link().await.ok()?;
         let request = AdmitWithGrant {
             link: link.id,

@@ -13,7 +13,6 @@ use coordinator::{ABSENCE_GRACE, AliasNumbering, Inherited, Leader, LocalLog};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
-use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -31,7 +30,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A standby that does not renew its link loses it after this many failed checks in a row, which take about as long as
 /// it takes to declare a primary lost.
 const MISSED_CHECKS: u32 = 3;
-/// It loses it after this long even if its control threads still answer.
+/// It loses it after this long even if its control threads still answer, or Raft's heartbeats do.
 const MAX_SILENCE: Duration = Duration::from_secs(25);
 /// How long inherited transactions are kept for a coordinator that has not opened a link.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -124,7 +123,7 @@ impl Server {
         }
         let mut unclaimed = std::mem::take(&mut *self.unclaimed.lock());
         for id in coordinator_ids() {
-            self.leader.forfeit(id, unclaimed.extract_if(.., |_, it| it.owner == Some(id)).collect());
+            self.leader.forfeit(id, unclaimed.extract_if(.., |_, it| it.owner == id).collect());
         }
         drop(unclaimed);
         std::future::pending().await
@@ -140,13 +139,7 @@ impl Server {
         let mut coordinators = self.coordinators.lock();
         let peer = coordinators.get_mut(&id).ok_or_else(link_lost)?;
         let mut open = peer.table.take().map(|earlier| earlier.end()).unwrap_or_default();
-        if self.log.read(|state| state.version()) < FormatVersion::V6 {
-            open.clear();
-        }
-        let is_own = |txn: &TxnId, inherited: &mut Inherited| match inherited.owner {
-            Some(owner) => owner == id,
-            None => transactions.iter().any(|(_, claimed)| claimed == txn),
-        };
+        let is_own = |_: &TxnId, inherited: &mut Inherited| inherited.owner == id;
         open.extend(self.unclaimed.lock().extract_if(.., is_own).map(|(txn, it)| (txn, it.transaction.into())));
 
         let mut leased: BTreeMap<_, _> = sessions.into_iter().map(|(lease, it)| (lease, Leased::Session(it))).collect();
@@ -206,7 +199,9 @@ impl Server {
             let Some(table) = self.table_of(standby) else { continue };
             let is_late = table.renewed_at().elapsed() > CHECK_INTERVAL;
             missed = if is_late && !self.leader.hears_from(standby).await { missed + 1 } else { 0 };
-            if missed < MISSED_CHECKS && table.renewed_at().elapsed() < MAX_SILENCE {
+            // If only small packets get through, the fault may be this host's, and the next leader would find the standby well.
+            let is_gone = missed >= MISSED_CHECKS && !self.leader.is_acknowledged_by(standby);
+            if !is_gone && table.renewed_at().elapsed() < MAX_SILENCE {
                 continue;
             }
             tracing::info!("coordinator {standby} is silent, so its sessions lose their locks and open writes");

@@ -12,8 +12,6 @@ use std::time::Duration;
 use coordinator::{Changes, Grant, HeldLocks, Holding, LockBatch, LockStatus, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use interconnect::CallError;
-use model::version::FormatVersion;
 use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlState, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
@@ -123,10 +121,6 @@ impl LeaderHandle {
         self.await_rollbacks().await;
         Ok(self.ask(|link| ListLocks { link: link.id }).await?.0)
     }
-
-    pub fn do_transactions_outlast_links(&self) -> bool {
-        self.log.read(|state| state.version()) >= FormatVersion::V6
-    }
 }
 
 impl Tether {
@@ -141,9 +135,6 @@ impl Tether {
         while self.is_on(&link) {
             if !link.ended.is_cancelled() {
                 return Ok(link);
-            }
-            if !self.leader.do_transactions_outlast_links() {
-                break;
             }
             link = Box::pin(locator.link()).await.map_err(|_| transaction_lost())?;
         }
@@ -192,29 +183,14 @@ impl Transaction {
 
     /// Whether its link has ended, and the next may yet take over its advisory locks.
     pub fn awaits_successor(&self) -> bool {
-        let leader = &self.tether.leader;
-        leader.locator.latest_link().ended.is_cancelled()
-            && (leader.do_transactions_outlast_links() || leader.log.read(|state| state.draining().is_some()))
+        self.tether.leader.locator.latest_link().ended.is_cancelled()
     }
 
-    /// At cluster version 5, a holder of advisory locks gets another id from each leader that inherits them.
-    pub fn move_to_successor(&mut self) {
-        let link = self.tether.leader.locator.latest_link();
-        let inherited = link.inherited.iter().find(|(lease, _)| *lease == self.tether.fence.lease);
-        if let Some(&(_, id)) = inherited.filter(|(_, id)| *id != self.id()) {
-            self.tether.id = id;
-            // The last leader may not have heard of a release.
-            self.releases.lock().take();
-            self.release_locks_since(&self.locks());
-        }
-    }
-
-    /// Like [`Transaction::move_to_successor`], after waiting out an election.
-    pub async fn follow_leader(&mut self) {
+    /// Waits out an election, if there is one.
+    pub async fn follow_leader(&self) {
         if self.awaits_successor() {
             drop(self.tether.leader.locator.link().await);
         }
-        self.move_to_successor();
     }
 
     /// Waits until the leader has done all that [`Transaction::release_locks_since`] has asked.
@@ -266,7 +242,8 @@ impl Transaction {
         timeout: Option<Duration>,
         spare: &[ObjectId],
     ) -> Result<bool> {
-        let request = |link| Lock { link, txn: self.id(), object, mode, timeout, spare: spare.to_vec() };
+        let left = time_left_of(timeout);
+        let request = |link| Lock { link, txn: self.id(), object, mode, timeout: left(), spare: spare.to_vec() };
         let note = |is_granted: &bool, holding: &mut Holding| {
             if *is_granted {
                 holding.locks.add(object, mode);
@@ -289,14 +266,14 @@ impl Transaction {
     ) -> Result<(Grant, CommitNumber)> {
         let number = self.batches_made.fetch_add(1, Ordering::Relaxed) + 1;
         self.locks.lock().last_batch = number;
-        let timeout = if wait == Wait::Never { Some(Duration::ZERO) } else { timeout };
+        let left = time_left_of(if wait == Wait::Never { Some(Duration::ZERO) } else { timeout });
         let spares_rows_after = if let Wait::SparingRowsAfter(batch) = wait { Some(batch) } else { None };
         let batch = || LockBatch {
             locks: locks.to_vec(),
             number,
             gives_way: wait == Wait::GivingWay,
             spares_rows_after,
-            timeout,
+            timeout: left(),
         };
         let request = |link| LockAll { link, txn: self.id(), batch: batch(), spare: spare.to_vec() };
         let note = |(grant, _): &(Grant, _), holding: &mut Holding| {
@@ -374,6 +351,9 @@ impl Transaction {
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     pub async fn commit(mut self, changes: Changes) -> Result<()> {
         self.await_releases().await?;
+        if !changes.writes.is_empty() {
+            self.take_turns().await?;
+        }
         let txn = self.id();
         let changed_rows: Vec<_> = std::mem::take(&mut self.changed_rows).into_iter().collect();
         let mut doubt = None;
@@ -388,9 +368,6 @@ impl Transaction {
                 Ok(Ok(_)) => break,
                 Ok(Err(error)) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => error,
                 Ok(Err(error)) => return Err(error),
-                Err(CallError::NotSent(_)) if !self.tether.leader.do_transactions_outlast_links() => {
-                    return Err(transaction_lost());
-                }
                 Err(_) => outcome_unknown(txn),
             };
             match timeout(RESOLUTION_TIMEOUT, Box::pin(self.await_outcome(link.term))).await {
@@ -402,6 +379,17 @@ impl Transaction {
         }
         // The commit has freed its locks, so nobody need wait until the leader hears of this.
         self.lease = None;
+        Ok(())
+    }
+
+    /// The turns to commit are asked for like any lock, so that a later leader is told exactly who had them.
+    async fn take_turns(&self) -> Result<()> {
+        let held = self.locks().held;
+        let turns = self.tether.leader.log.read(|state| held.missing_turns(state.catalog(), false));
+        if !turns.is_empty() {
+            let (grant, _) = Box::pin(self.lock_all(&turns, Wait::InTurn, None, &[])).await?;
+            assert!(matches!(grant, Grant::Granted { .. }), "a wait without a limit, and for no row, ends in a grant");
+        }
         Ok(())
     }
 
@@ -419,6 +407,12 @@ impl Transaction {
             sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// A request that is made again, as after an election, waits only for the rest of its time.
+fn time_left_of(timeout: Option<Duration>) -> impl Fn() -> Option<Duration> {
+    let began = Instant::now();
+    move || timeout.map(|timeout| timeout.saturating_sub(began.elapsed()))
 }
 
 impl Drop for Transaction {

@@ -16,6 +16,7 @@ use model::{
 use roaring::RoaringBitmap;
 
 use crate::Purge;
+use crate::committed_marks::{CommittedMarks, Marks, ObjectMarks};
 use crate::dials::{FailedDial, Peer};
 use crate::layout::{Plan, PlannedMove, Throttle, VersionedLayout};
 use crate::lineage::Lineage;
@@ -435,8 +436,13 @@ model::formats! {
         3 => storages: Vec<StorageId>,
         4 => catalog: Vec<CatalogChange>,
         #[since(V6)] 5 => inherited_in: Option<Term>,
+        #[since(V7)] 6 => marks: Option<Marks>,
         #[since(V2)] 84 => digests: Vec<(SegmentId, WriteSetDigest)>,
     }
+
+    newtype Marks(BTreeMap<model::ObjectId, Option<Vec<u64>>>)
+    struct ObjectMarks { 0 => unnamed_through: CommitNumber, 1 => named: imbl::OrdMap<u64, CommitNumber> }
+    struct CommittedMarks { 0 => forgotten_through: CommitNumber, 1 => objects: imbl::OrdMap<model::ObjectId, ObjectMarks> }
 
     enum Rejection { 0 => Superseded, 1 => Failed(0 => sql_error: SqlError) }
 
@@ -462,6 +468,7 @@ model::formats! {
         11 => version: FormatVersion,
         12 => draining: Option<HostId>,
         #[since(V6)] 20 => forfeits: BTreeMap<CoordinatorId, u64>,
+        #[since(V7)] 21 => marks: Option<CommittedMarks>,
         #[since(V4)] 45 => archive: Option<ArchiveState>,
         #[since(V4)] 46 => restore: Option<Arc<Restore>>,
         #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
@@ -483,21 +490,23 @@ struct StoredCommit {
     catalog: Vec<CatalogChange>,
     digests: Vec<(SegmentId, WriteSetDigest)>,
     inherited_in: Option<Term>,
+    marks: Option<Marks>,
 }
 
 impl From<StoredCommit> for CommitRecord {
     fn from(
-        StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in }: StoredCommit,
+        StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in, marks }: StoredCommit,
     ) -> Self {
-        CommitRecord { txn, prepared_in, segments, storages, catalog, digests, inherited_in }
+        CommitRecord { txn, prepared_in, segments, storages, catalog, digests, inherited_in, marks }
     }
 }
 
 impl Format for CommitRecord {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        let CommitRecord { txn, prepared_in, mut segments, storages, catalog, digests, inherited_in } = self.clone();
+        let CommitRecord { txn, prepared_in, mut segments, storages, catalog, digests, inherited_in, marks } =
+            self.clone();
         segments.optimize();
-        StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in }.encode(encoder)
+        StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in, marks }.encode(encoder)
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {

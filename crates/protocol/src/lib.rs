@@ -21,6 +21,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod committed_marks;
 mod custody;
 mod dials;
 mod ended;
@@ -48,6 +49,7 @@ mod timing;
 mod witnesses;
 mod write_gate;
 
+pub use committed_marks::{CommittedMarks, Marks};
 pub use custody::{Claims, Custody};
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts, SHARED_SLOW_STREAK};

@@ -188,6 +188,7 @@ mod tests {
             catalog,
             digests: Vec::new(),
             inherited_in: None,
+            marks: None,
         };
         let applied = state.apply(term, &Command::Commit(record)).unwrap();
 

@@ -158,8 +158,9 @@ impl Probed {
     }
 
     async fn run_until_retired(self: Arc<Self>, peers: &Peers) {
-        let work =
-            async { tokio::join!(self.keep_probing(peers), self.keep_probing_bandwidth(peers), self.keep_dialling(peers)) };
+        let work = async {
+            tokio::join!(self.keep_probing(peers), self.keep_probing_bandwidth(peers), self.keep_dialling(peers))
+        };
         self.retired.run_until_cancelled(work).await;
     }
 
@@ -255,7 +256,10 @@ mod tests {
     }
 
     fn plan(layout_version: u64, interval: Duration) -> ProbePlan {
-        ProbePlan { layout_version, targets: vec![ProbeTarget { place: THERE, interval, bandwidth_probe_interval: None }] }
+        ProbePlan {
+            layout_version,
+            targets: vec![ProbeTarget { place: THERE, interval, bandwidth_probe_interval: None }],
+        }
     }
 
     #[tokio::test]

@@ -93,7 +93,6 @@ impl AdvisoryLocks {
 
     /// It must be called before `writer` waits, or a deadlock by way of these locks would not be found.
     pub async fn pair_with(&mut self, writer: &Transaction) -> Result<()> {
-        self.holder.iter_mut().for_each(Transaction::move_to_successor);
         if let Some(holder) = self.holder.as_ref().filter(|_| self.partner != Some(writer.id())) {
             writer.pair_with(holder).await?;
             self.partner = Some(writer.id());
@@ -171,12 +170,11 @@ impl AdvisoryLocks {
         if self.holder.as_ref().is_some_and(Transaction::awaits_successor) {
             return Ok(());
         }
-        self.holder.iter_mut().for_each(Transaction::move_to_successor);
         self.check_holder()
     }
 
     pub async fn check_are_held(&mut self) -> Result<()> {
-        if let Some(holder) = &mut self.holder {
+        if let Some(holder) = &self.holder {
             holder.follow_leader().await;
         }
         self.check_holder()

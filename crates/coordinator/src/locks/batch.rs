@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use model::{CommitNumber, LockMode, Lockable, Result, TxnId};
+use protocol::Marks;
 
 use super::rows::{MAX_ROW_LOCKS, is_mark};
 use super::{LockManager, is_row};
@@ -122,14 +123,36 @@ impl LockManager {
 
     /// Call before the transaction's locks are released.
     pub fn note_commit(&self, txn: TxnId, commit: CommitNumber, is_compaction: bool) {
+        let held = self.held_with_rows(txn);
+        let commits = &mut self.table.lock().commits;
+        held.iter().for_each(|&(object, mode)| commits.note(object, mode, commit, is_compaction));
+        commits.note_marks(commit, &marks_among(&held));
+    }
+
+    /// What the log is to remember of a transaction's locks when it commits.
+    pub fn marks_of(&self, txn: TxnId) -> Marks {
+        marks_among(&self.held_with_rows(txn))
+    }
+
+    fn held_with_rows(&self, txn: TxnId) -> Vec<(Lockable, LockMode)> {
         let held = self.held_by(txn);
-        let table = &mut *self.table.lock();
+        let table = &*self.table.lock();
         let with_modes = |row| {
             let modes = table.locks.get(&row).and_then(|lock| lock.holders.get(&txn));
             modes.into_iter().flatten().map(move |mode| (row, *mode))
         };
-        for (object, mode) in held.iter().chain(table.rows.of(txn).flat_map(with_modes)) {
-            table.commits.note(object, mode, commit, is_compaction);
+        held.iter().chain(table.rows.of(txn).flat_map(with_modes)).collect()
+    }
+}
+
+fn marks_among(held: &[(Lockable, LockMode)]) -> Marks {
+    let mut marks = Marks::default();
+    for lock in held {
+        match *lock {
+            (Lockable::Row { table, hash }, LockMode::Append) => marks.add(table, Some(hash)),
+            (Lockable::UnlockedRows(table), LockMode::Append) => marks.add(table, None),
+            _ => {}
         }
     }
+    marks
 }

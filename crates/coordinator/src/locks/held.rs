@@ -1,15 +1,13 @@
 //! Lists of locks, as a transaction has them and as `pg_locks` shows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use model::catalog::Catalog;
 use model::{LockMode, Lockable, ObjectId, TxnId};
 
 /// The locks that a transaction had at some moment, but for those on rows.
 #[derive(Clone, Default, PartialEq)]
 pub struct HeldLocks(pub(crate) BTreeMap<Lockable, Vec<LockMode>>);
-
-/// Each transaction that holds advisory locks, with those locks.
-pub type LockHolders = Vec<(TxnId, HeldLocks)>;
 
 /// One transaction's hold on an object, or its wait for one.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +43,20 @@ impl HeldLocks {
             modes.retain(|mode| is_kept(*object, *mode));
             !modes.is_empty()
         });
+    }
+
+    /// The turns that the holder of these locks has yet to take, in order, if it is to commit any writes.
+    ///
+    /// A prepare finds the transaction's rows where they are now, and sees only the deletes that have committed. So until
+    /// its own commit, nobody may move those rows, or delete any without its lock. No other lock is awaited with a turn held.
+    pub fn missing_turns(&self, catalog: &Catalog, is_compaction: bool) -> Vec<(Lockable, LockMode)> {
+        let root_of = |table| Some(catalog.root_table(table)?.id);
+        let roots: BTreeSet<_> = self.objects_in(&[LockMode::ModifyRows]).filter_map(root_of).collect();
+        let turn = |root| {
+            let is_alone = is_compaction || self.modes_of(Lockable::UnlockedRows(root)).contains(&LockMode::Append);
+            (Lockable::Commit(root), if is_alone { LockMode::Exclusive } else { LockMode::Share })
+        };
+        roots.into_iter().map(turn).filter(|(turn, _)| self.modes_of(*turn).is_empty()).collect()
     }
 
     /// The tables, and other objects, that are held in one of these modes.

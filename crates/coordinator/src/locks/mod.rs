@@ -23,10 +23,11 @@ use std::time::{Duration, Instant};
 
 use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
+use protocol::CommittedMarks;
 use tokio::sync::oneshot;
 
 pub use self::batch::{Grant, LockBatch};
-pub use self::held::{HeldLocks, LockHolders, LockStatus};
+pub use self::held::{HeldLocks, LockStatus};
 pub use self::marks::FREED_KEYS_MARK;
 pub use self::rows::MAX_ROW_LOCKS;
 use self::rows::{LockedRows, RecentCommits};
@@ -40,16 +41,23 @@ pub struct LockManager {
 }
 
 impl LockManager {
-    /// For a leader that does not know what the commits up to this one had locked.
-    pub fn after(commit: CommitNumber) -> LockManager {
-        LockManager { table: Mutex::new(LockTable { commits: RecentCommits::after(commit), ..LockTable::default() }) }
+    /// For a leader that does not know what the commits up to this one had locked, but for their marks.
+    pub fn after(commit: CommitNumber, marks: CommittedMarks) -> LockManager {
+        let commits = RecentCommits::after(commit, marks);
+        LockManager { table: Mutex::new(LockTable { commits, ..LockTable::default() }) }
     }
 
-    /// Gives a transaction the locks that an earlier leader had given it. Returns whether all were free.
-    pub fn grant_again(&self, txn: TxnId, locks: &HeldLocks, rows: &BTreeMap<(Lockable, LockMode), u64>) -> bool {
-        rows.iter().for_each(|(&(row, mode), &batch)| self.table.lock().rows.add(txn, row, mode, batch));
-        let mut all = locks.iter().chain(rows.keys().copied());
-        all.all(|(object, mode)| self.try_acquire(txn, object, mode))
+    /// Gives a transaction the locks that an earlier leader had given it, whoever else holds them.
+    ///
+    /// Two holders can conflict in two ways, and neither harms. A [mark](marks) may have been granted beside an excused holder. Or
+    /// one of them has given the lock up since it was asked, and will tell this leader so too.
+    pub fn grant_again(&self, txn: TxnId, locks: &HeldLocks, rows: &BTreeMap<(Lockable, LockMode), u64>) {
+        let table = &mut *self.table.lock();
+        rows.iter().for_each(|(&(row, mode), &batch)| table.rows.add(txn, row, mode, batch));
+        table.objects_of.entry(txn).or_default().extend(locks.iter().map(|(object, _)| object));
+        for (object, mode) in locks.iter().chain(rows.keys().copied()) {
+            table.locks.entry(object).or_default().holders.entry(txn).or_default().push(mode);
+        }
     }
 
     /// Dropping the future leaves the queue.
@@ -92,17 +100,9 @@ impl LockManager {
         self.table.lock().partners.insert(txn, awaited);
     }
 
-    /// Grants nothing from now on. Returns who holds advisory locks.
-    pub fn seal(&self) -> LockHolders {
-        let mut table = self.table.lock();
-        table.is_sealed = true;
-        let mut holders = BTreeMap::<_, HeldLocks>::new();
-        for (object, lock) in table.locks.iter().filter(|(object, _)| matches!(object, Lockable::Advisory { .. })) {
-            for (txn, modes) in &lock.holders {
-                holders.entry(*txn).or_default().0.insert(*object, modes.clone());
-            }
-        }
-        holders.into_iter().collect()
+    /// Grants nothing from now on.
+    pub fn seal(&self) {
+        self.table.lock().is_sealed = true;
     }
 
     /// Makes a transaction a holder of its partner's locks too, so that they last until it has ended.

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 
 use model::{CommitNumber, LockMode, Lockable, TxnId};
+use protocol::{CommittedMarks, Marks};
 
 /// The most that one transaction may hold.
 pub const MAX_ROW_LOCKS: usize = 10_000;
@@ -106,12 +107,14 @@ pub(super) struct RecentCommits {
     tables: Latest<(Lockable, LockMode)>,
     /// Compactions, which change no row.
     moves: Latest<(Lockable, LockMode)>,
+    /// The marks in `Append` mode once more, as the log keeps them. This knows earlier terms, and one object's marks do not crowd out another's.
+    logged: CommittedMarks,
 }
 
 impl RecentCommits {
-    /// Every commit up to this one counts as forgotten.
-    pub fn after(commit: CommitNumber) -> RecentCommits {
-        let mut recent = RecentCommits::default();
+    /// Every commit up to this one counts as forgotten, but for the marks that the log has.
+    pub fn after(commit: CommitNumber, logged: CommittedMarks) -> RecentCommits {
+        let mut recent = RecentCommits { logged, ..RecentCommits::default() };
         recent.rows.forgotten_through = commit;
         recent.marks.forgotten_through = commit;
         recent.tables.forgotten_through = commit;
@@ -130,15 +133,21 @@ impl RecentCommits {
         }
     }
 
-    /// The last commit under a lock that conflicts with this one.
+    pub fn note_marks(&mut self, commit: CommitNumber, marks: &Marks) {
+        self.logged.note(commit, marks);
+    }
+
+    /// The last commit under a lock that conflicts with this one. Where there are two records, neither errs on the early side.
     pub fn changed_at(&self, object: Lockable, mode: LockMode) -> CommitNumber {
         match object {
-            Lockable::Row { table, hash } if is_mark(mode) => {
-                let other = if mode == LockMode::Share { LockMode::Append } else { LockMode::Share };
-                self.marks.get(&(row_key(table, hash), other))
+            Lockable::Row { table, hash } if mode == LockMode::Share => {
+                self.marks.get(&(row_key(table, hash), LockMode::Append)).min(self.logged.last_of(table, hash))
             }
+            Lockable::Row { table, hash } if is_mark(mode) => self.marks.get(&(row_key(table, hash), LockMode::Share)),
             Lockable::Row { table, hash } => self.rows.get(&row_key(table, hash)),
-            Lockable::UnlockedRows(_) => self.tables.get(&(object, LockMode::Append)),
+            Lockable::UnlockedRows(table) => {
+                self.tables.get(&(object, LockMode::Append)).min(self.logged.last_of_all(table))
+            }
             _ => self.tables.in_conflict(object, mode),
         }
     }

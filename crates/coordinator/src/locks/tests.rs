@@ -173,15 +173,47 @@ fn a_cycle_may_pass_from_the_holder_of_a_turn_to_its_step_and_then_fails_whoever
 }
 
 #[test]
-fn a_sealed_table_names_its_advisory_locks_and_grants_them_to_nobody() {
+fn a_sealed_table_grants_its_locks_to_nobody() {
     let locks = LockManager::default();
     let key = Lockable::Advisory { key: 1, is_pair: false };
     assert!(locks.try_acquire(txn(1), key, Exclusive));
     holds(&locks, 2, 7, Modify);
-    assert!(locks.seal() == [(txn(1), locks.held_by(txn(1)))]);
+    locks.seal();
     locks.release_all(txn(1));
     assert!(!locks.try_acquire(txn(3), key, Exclusive));
     assert!(locks.acquire(txn(3), key, Exclusive).now_or_never().unwrap().is_err());
+}
+
+#[test]
+fn locks_are_granted_again_as_they_were_held_and_others_wait_for_every_holder() {
+    let locks = LockManager::default();
+    let mark = Lockable::Row { table: ObjectId(7), hash: 1 };
+    for (holder, mode) in [(1, Append), (2, LockMode::Share)] {
+        locks.grant_again(txn(holder), &HeldLocks::default(), &BTreeMap::from([((mark, mode), 1)]));
+    }
+    assert!(!locks.try_acquire(txn(3), mark, Append) && !locks.try_acquire(txn(3), mark, LockMode::Share));
+    locks.release_all(txn(2));
+    assert!(locks.try_acquire(txn(3), mark, Append));
+}
+
+#[test]
+fn a_new_leader_tells_a_mark_that_the_log_has_from_one_that_nobody_held() {
+    let mark = |hash| Lockable::Row { table: ObjectId(7), hash };
+    let earlier = LockManager::default();
+    earlier.grant_again(txn(1), &HeldLocks::default(), &BTreeMap::from([((mark(1), Append), 1)]));
+    let mut logged = CommittedMarks::after(CommitNumber(2));
+    logged.note(CommitNumber(5), &earlier.marks_of(txn(1)));
+    let locks = LockManager::after(CommitNumber(9), logged);
+    let last_commit = |hash| {
+        let asked = vec![(mark(hash), LockMode::Share), (Lockable::UnlockedRows(ObjectId(7)), LockMode::Share)];
+        let timeout = Some(Duration::ZERO);
+        let batch = LockBatch { locks: asked, number: hash, gives_way: false, spares_rows_after: None, timeout };
+        match locks.acquire_all(txn(2), &batch).now_or_never() {
+            Some(Ok(Grant::Granted { changed_at, .. })) => changed_at.0,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!([1, 2].map(last_commit), [5, 2]);
 }
 
 #[test]

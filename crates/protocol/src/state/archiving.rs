@@ -235,6 +235,7 @@ mod tests {
             catalog: vec![comment.clone()],
             digests: Vec::new(),
             inherited_in: None,
+            marks: None,
         };
         let commit = state.apply(Term(1), &Command::Commit(record)).unwrap();
         state.date_commit(SystemTime::UNIX_EPOCH, &[comment]);

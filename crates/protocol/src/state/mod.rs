@@ -114,6 +114,8 @@ pub struct CommitRecord {
     pub digests: Vec<(SegmentId, WriteSetDigest)>,
     /// The term of the leader that proposes it, if that has inherited the transaction.
     pub inherited_in: Option<Term>,
+    /// The marks that it holds. They are not recorded below cluster version 7.
+    pub marks: Option<crate::Marks>,
 }
 
 /// Why a command changed nothing.
@@ -164,6 +166,8 @@ pub struct ClusterState {
     pub(crate) versions: versions::Versions,
     pub(crate) reserved_tid_aliases: u32,
     pub(crate) forfeits: BTreeMap<CoordinatorId, u64>,
+    /// `None` if the last commit did not record its marks.
+    pub(crate) marks: Option<crate::CommittedMarks>,
 }
 
 impl ClusterState {
@@ -255,11 +259,6 @@ impl ClusterState {
 
     pub fn term_record(&self, term: Term) -> Option<TermRecord> {
         self.lineage.get(&term).copied()
-    }
-
-    /// The last term before this one in which a leader served.
-    pub fn term_before(&self, term: Term) -> Option<Term> {
-        self.lineage.range(..term).next_back().map(|(earlier, _)| *earlier)
     }
 
     /// Whether this log knows everything that a copy holds, however old.
@@ -419,6 +418,7 @@ impl ClusterState {
 
         self.note_writes(record, is_restoring);
         let commit = self.commit.next();
+        self.note_marks(commit, record.marks.as_ref());
         self.commit = commit;
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
@@ -637,6 +637,7 @@ mod tests {
             catalog,
             digests: Vec::new(),
             inherited_in: None,
+            marks: None,
         };
         state.apply(Term(1), &Command::Commit(record)).is_ok()
     }
@@ -683,6 +684,7 @@ mod tests {
             catalog,
             digests,
             inherited_in: None,
+            marks: None,
         };
         state.apply(Term(1), &Command::Commit(unlisted)).unwrap();
         assert_eq!(versions(&state), [4, 4]);
@@ -702,6 +704,7 @@ mod tests {
                 catalog,
                 digests: Vec::new(),
                 inherited_in: None,
+                marks: None,
             })
         };
         assert_eq!(state.apply(Term(1), &record(0)), Ok(CommitNumber(1)));

@@ -572,8 +572,16 @@ mod tests {
     fn commit_at(state: &mut ClusterState, second: u64) {
         let (segments, storages, catalog, digests) = Default::default();
         let txn = TxnId { term: Term(1), sequence: state.commit.0 };
-        let record =
-            CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests, inherited_in: None };
+        let record = CommitRecord {
+            txn,
+            prepared_in: Epoch(0),
+            segments,
+            storages,
+            catalog,
+            digests,
+            inherited_in: None,
+            marks: None,
+        };
         state.apply(Term(1), &Command::Commit(record.clone())).unwrap();
         state.extend_timeline(SystemTime::UNIX_EPOCH + Duration::from_secs(second), &record, None);
     }

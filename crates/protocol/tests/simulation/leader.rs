@@ -495,6 +495,7 @@ impl Leader {
                     catalog: Vec::new(),
                     digests: digests.clone(),
                     inherited_in: Some(self.term).filter(|term| *term != txn.term),
+                    marks: None,
                 };
                 context.send(self.node(), Node::Log, Message::Propose(Command::Commit(record)));
                 transaction.phase = Phase::Proposed;

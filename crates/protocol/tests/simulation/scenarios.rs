@@ -675,6 +675,7 @@ fn a_commit_across_four_thousand_segments_is_a_small_record() {
         catalog: Vec::new(),
         digests: Vec::new(),
         inherited_in: None,
+        marks: None,
     };
     record.segments.remove(17);
     let bytes = codec::to_bytes(&Command::Commit(record)).unwrap().len();

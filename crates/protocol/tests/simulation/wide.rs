@@ -77,7 +77,10 @@ fn a_copy_that_never_answers_the_new_leader_is_the_only_one_to_lose_its_role() {
         let copies = 2 * u32::from(hosts);
         let first_answer = |number| if number == 1 { Duration::MAX } else { FIRST_ROUND * number / copies };
         let changes = first_changes(&healthy_cluster(hosts), first_answer);
-        assert!(matches!(changes[..], [Command::Reconfigure { segment: SegmentId(0), mirror: None, .. }, ..]), "{changes:?}");
+        assert!(
+            matches!(changes[..], [Command::Reconfigure { segment: SegmentId(0), mirror: None, .. }, ..]),
+            "{changes:?}"
+        );
         assert_eq!(changes.iter().filter(|it| matches!(it, Command::Reconfigure { .. })).count(), 1, "{hosts} hosts");
     }
 }

@@ -93,6 +93,7 @@ impl World {
             catalog,
             digests: Vec::new(),
             inherited_in: None,
+            marks: None,
         };
         let applied = self.state.apply(self.term, &Command::Commit(record)).unwrap();
         let watermark = Watermark { applied, txn };

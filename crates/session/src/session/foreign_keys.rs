@@ -16,12 +16,12 @@ use std::sync::Arc;
 
 use dispatch::{ReadView, UnconfirmedForeignKey, Work};
 use model::catalog::{ReferentialAction, Table, changed_meanwhile};
-use model::{LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
+use model::{CommitNumber, LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
 use plan::logical::{Logical, Query, Recent};
 use sql::{KeyChanges, KeyEvent, Parsed, Reference, Reshape, Statement, Target};
 
 use super::Session;
-use super::takeovers::ReadAt;
+use super::takeovers::last_check;
 use crate::written::Written;
 
 /// Keys that refer to each other ON UPDATE CASCADE could trade their values for ever. Deletes always come to an end.
@@ -35,7 +35,7 @@ type Checks = BTreeMap<ReferenceId, UnconfirmedForeignKey>;
 
 /// What a statement and its actions have left to do.
 pub(super) struct Agenda {
-    read_at: ReadAt,
+    read_at: CommitNumber,
     /// The transaction's work before the statement, if that has keys or foreign keys to check.
     earlier_work: Option<Arc<Work>>,
     changed_tables: BTreeSet<ObjectId>,
@@ -55,7 +55,7 @@ impl Agenda {
     pub fn new(view: &ReadView) -> Self {
         let pending = &view.work.pending_checks;
         Self {
-            read_at: ReadAt::of(&view.snapshot),
+            read_at: view.snapshot.commit(),
             earlier_work: (!pending.foreign_keys.is_empty() || !pending.keys.is_empty()).then(|| view.work.clone()),
             changed_tables: BTreeSet::new(),
             actions: BTreeMap::new(),
@@ -324,7 +324,7 @@ impl Session {
                 if due.was_deferred || is_stale || has_lost_locks {
                     self.check_foreign_key(&reference, due, view).await?;
                 }
-                self.check_takeovers(&reference, &due, ReadAt::last_check(&due, view), view).await?;
+                self.check_takeovers(&reference, &due, last_check(&due, view), view).await?;
                 if let Some(changes) = due.removed_keys.filter(|_| !reference.child.name.is_temporary()) {
                     let removal = (reference.key()?.id, changes.since);
                     if !marked.contains(&removal) {

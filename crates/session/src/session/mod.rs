@@ -312,8 +312,7 @@ impl Session {
         match self.transaction.as_ref().is_some_and(|transaction| transaction.has_locked_or_written()) {
             _ if self.cursors.may_have_running_query() => Dependence::Throughout,
             false => Dependence::InStatements,
-            true if self.leader.do_transactions_outlast_links() => Dependence::Never,
-            true => Dependence::Throughout,
+            true => Dependence::Never,
         }
     }
 

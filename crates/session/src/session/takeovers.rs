@@ -5,6 +5,7 @@
 //!
 //! - A *referrer* cannot tell a new holder of a key from an update of the old one. So whoever removes keys marks their
 //!   values at the leader as it commits, and a referrer asks about those of its keys whose row or partition is new.
+//!   The log keeps those marks, so a new leader knows them too.
 //! - A *remover* looks for rows that others have stored since, and that refer to a key which it has removed and stored again.
 //!
 //! Both go by which rows others have stored, and a write can make such a row the transaction's own. So each write to
@@ -18,9 +19,9 @@ use std::sync::Arc;
 use dispatch::{Delivery, ReadView, Rows, UnconfirmedForeignKey, Work};
 use executor::LockKey;
 use expr::Expr;
-use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
+use leader::{Grant, MAX_ROW_LOCKS, Wait};
 use model::catalog::ReferentialAction;
-use model::{CommitNumber, LockMode, Lockable, ObjectId, PastReads, Result, SqlState, Term};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, PastReads, Result, SqlState};
 use plan::logical::{Query, Recent};
 use sql::{Assertion, KeyChanges, KeyEvent, Reference};
 
@@ -30,28 +31,9 @@ use crate::row_naming;
 /// The leader is asked about so many keys at a time.
 pub(super) const KEYS_AT_ONCE: usize = 1000;
 
-/// A snapshot's place among the commits. A leader remembers only those of its own term.
-#[derive(Clone, Copy)]
-pub(super) struct ReadAt {
-    commit: CommitNumber,
-    term: Term,
-}
-
-impl ReadAt {
-    pub fn of(snapshot: &Snapshot) -> Self {
-        Self { commit: snapshot.commit(), term: snapshot.term() }
-    }
-
-    /// Where the last check of a transaction's work left off.
-    pub fn last_check(due: &UnconfirmedForeignKey, view: &ReadView) -> Self {
-        Self::earlier(due.unrivalled_at.unwrap_or(view.snapshot.commit()), view)
-    }
-
-    /// A commit that the transaction of `view` has read at since it first wrote. A leader that has inherited the transaction
-    /// gives what it does not remember as later than it was.
-    pub fn earlier(commit: CommitNumber, view: &ReadView) -> Self {
-        Self { commit, term: view.snapshot.term() }
-    }
+/// Where the last check of a transaction's work left off.
+pub(super) fn last_check(due: &UnconfirmedForeignKey, view: &ReadView) -> CommitNumber {
+    due.unrivalled_at.unwrap_or(view.snapshot.commit())
 }
 
 impl Session {
@@ -67,7 +49,7 @@ impl Session {
             let Some(reference) = reference.filter(|it| is_changed(it.child.id) || is_changed(it.parent.id)) else {
                 continue;
             };
-            let since = ReadAt::last_check(due, &view);
+            let since = last_check(due, &view);
             let has_rival = self.check_takeovers(&reference, due, since, &view).await?;
             // A key that is absent now may be stored again later, when nothing would show that it had been removed.
             if has_rival && !due.was_deferred {
@@ -88,7 +70,7 @@ impl Session {
     pub(super) async fn check_actions_before(
         &mut self,
         actions: &[KeyChanges],
-        since: ReadAt,
+        since: CommitNumber,
         work: Arc<Work>,
     ) -> Result<()> {
         let view = ReadView { work, ..self.open_transaction().latest_view().await? };
@@ -106,7 +88,7 @@ impl Session {
         &mut self,
         reference: &Reference,
         due: &UnconfirmedForeignKey,
-        since: ReadAt,
+        since: CommitNumber,
         view: &ReadView,
     ) -> Result<bool> {
         let mut has_rival = false;
@@ -124,7 +106,7 @@ impl Session {
         &mut self,
         reference: &Reference,
         rows: Recent,
-        since: ReadAt,
+        since: CommitNumber,
         view: &ReadView,
     ) -> Result<bool> {
         let Reference { child, parent, foreign, .. } = reference;
@@ -134,7 +116,7 @@ impl Session {
         let key = reference.key()?.id;
         let mut queries = Vec::new();
         if self.may_have_committed(parent.key_lock().unwrap_or(key), LockMode::Modify, since, view).await? {
-            queries.push(reference.keys_with_late_holders(rows, since.commit)?);
+            queries.push(reference.keys_with_late_holders(rows, since)?);
         }
         if let Some(earlier) = view.work.pending_checks.first_parents.get(&reference.id()) {
             queries.extend(reference.keys_in_new_partitions(rows, earlier)?);
@@ -145,7 +127,7 @@ impl Session {
                 // A commit is in snapshots a moment before it is noted, so this must wait for one that is in flight.
                 marks.push((Lockable::UnlockedRows(key), LockMode::Share));
                 let grant = self.probe_locks(&marks, Wait::InTurn).await?;
-                if !is_unchanged(grant, since, view) {
+                if !is_unchanged(grant, since) {
                     return Err(reference.key_was_taken_over());
                 }
             }
@@ -158,7 +140,7 @@ impl Session {
         &mut self,
         reference: &Reference,
         (changes, event): (Recent, Option<KeyEvent>),
-        since: ReadAt,
+        since: CommitNumber,
         view: &ReadView,
     ) -> Result<bool> {
         let Reference { child, foreign, .. } = reference;
@@ -167,7 +149,7 @@ impl Session {
         }
         let actions = [(KeyEvent::Delete, foreign.options.on_delete), (KeyEvent::Update, foreign.options.on_update)];
         for (event, action) in actions.into_iter().filter(|(it, _)| event.is_none_or(|event| event == *it)) {
-            let has_none = reference.reused_keys_have_no_late_referrers(changes, Some(event), since.commit)?;
+            let has_none = reference.reused_keys_have_no_late_referrers(changes, Some(event), since)?;
             if self.rows_of(has_none.query, view).await?.next(1).await?.is_none() {
                 continue;
             }
@@ -186,10 +168,10 @@ impl Session {
         &mut self,
         reference: &Reference,
         assertion: Assertion,
-        since: ReadAt,
+        since: CommitNumber,
         view: &ReadView,
     ) -> Result<()> {
-        let past = PastReads { as_of: None, moments: vec![since.commit, view.snapshot.commit()] };
+        let past = PastReads { as_of: None, moments: vec![since, view.snapshot.commit()] };
         let outcome = self.assert(assertion, false, &ReadView { past: Some(Arc::new(past)), ..view.clone() }).await;
         outcome.map_err(
             |error| if error.state == SqlState::SNAPSHOT_TOO_OLD { reference.key_was_taken_over() } else { error },
@@ -251,13 +233,13 @@ impl Session {
         &mut self,
         lock: ObjectId,
         mode: LockMode,
-        since: ReadAt,
+        since: CommitNumber,
         view: &ReadView,
     ) -> Result<bool> {
-        if since.commit >= view.snapshot.commit() {
+        if since >= view.snapshot.commit() {
             return Ok(false);
         }
-        Ok(!is_unchanged(self.probe_locks(&[(lock.into(), mode)], Wait::Never).await?, since, view))
+        Ok(!is_unchanged(self.probe_locks(&[(lock.into(), mode)], Wait::Never).await?, since))
     }
 
     /// Takes locks only to hear of the last commit under conflicting ones, and releases them.
@@ -275,7 +257,6 @@ impl Session {
     }
 }
 
-fn is_unchanged(grant: Grant, since: ReadAt, view: &ReadView) -> bool {
-    since.term == view.snapshot.term()
-        && matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= since.commit)
+fn is_unchanged(grant: Grant, since: CommitNumber) -> bool {
+    matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= since)
 }

@@ -17,7 +17,6 @@ use sql::Statement;
 
 use super::Session;
 use super::keys::{FEW_ROWS, own_rows};
-use super::takeovers::ReadAt;
 
 /// Beyond so many own rows, a check starts from those of others, so that a long loop does not take the square of its length.
 const MAX_ROWS_CHECKED_AGAIN: u64 = 100;
@@ -55,7 +54,7 @@ impl Session {
     /// Whether a writer that had not locked its keys may have committed since these were checked.
     async fn may_have_unlocked_rival(&mut self, keys: &UnconfirmedKeys, view: &ReadView) -> Result<bool> {
         let Some(since) = keys.checked_at.max(keys.unrivalled_at) else { return Ok(false) };
-        Box::pin(self.may_have_committed(keys.lock, LockMode::ModifyRows, ReadAt::earlier(since, view), view)).await
+        Box::pin(self.may_have_committed(keys.lock, LockMode::ModifyRows, since, view)).await
     }
 
     /// Checks the rows that these tables had in `work`, against the latest commit.

@@ -400,6 +400,7 @@ impl World {
             catalog: Vec::new(),
             digests,
             inherited_in: None,
+            marks: None,
         };
         self.transactions[client].phase = match vote {
             None => Phase::Preparing { prepared_in, primary, writes, preparation },
