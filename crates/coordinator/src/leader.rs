@@ -255,9 +255,13 @@ impl Leader {
         self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
     }
 
-    /// Whether a standby has just acknowledged one of Raft's heartbeats, which are too small to be lost with large packets.
-    pub fn is_acknowledged_by(&self, standby: CoordinatorId) -> bool {
-        self.log.is_acknowledged_by(standby)
+    /// Whether a standby does not answer, for another reason than that large packets are being lost. That fault could be this
+    /// host's, and the next leader would then find the standby well.
+    pub async fn finds_silent(&self, standby: CoordinatorId) -> bool {
+        let peers = &self.log.peers;
+        let address = peers.directory.current().coordinator_address(standby);
+        let (is_heard, trial) = tokio::join!(self.hears_from(standby), peers.network.try_link(&address));
+        !is_heard && trial != interconnect::LinkTrial::OnlySmallPackets
     }
 
     /// Whether it has a majority, and a log that is not known to have lost commits.

@@ -13,6 +13,7 @@ use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::{MeasurePressure, Pressure};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::salvage::TakeRemains;
+use crate::sort_orders::MirrorOrder;
 
 model::formats! {
     call Mirror { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => writes: Arc<WriteSet> }
@@ -26,6 +27,8 @@ model::formats! {
     }
 
     #[since(V3)] call MirrorPart { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => part: WriteSetPart }
+
+    #[since(V7)] call MirrorOrder { 0 => txn: model::TxnId, 1 => sort: FileId, 2 => number: u32, 3 => ranks: Vec<u32> }
 
     #[since(V2)] call MirrorWork { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => update: WorkUpdate }
 

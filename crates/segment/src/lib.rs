@@ -47,6 +47,7 @@ mod row_names;
 mod salvage;
 mod scrub_pace;
 mod server;
+mod sort_orders;
 mod statements;
 mod stripes;
 mod third_copy;
@@ -112,6 +113,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
     answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
+    answer(&network, &server, sort_orders::accept);
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call| async move { mirroring::abandon(&server, &call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));

@@ -208,8 +208,14 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     server.unless_ended(call.txn, || server.store.accept(writes.clone()))?;
     pause_points::reach("prepare").await;
 
-    let both =
-        async { tokio::try_join!(server.store.flushed(), send_write_set(server, mirror, call.epoch, writes, parts)) };
+    let to_mirror = async {
+        let answer = send_write_set(server, mirror, call.epoch, writes.clone(), parts).await?;
+        if writes.is_compaction() {
+            Box::pin(crate::sort_orders::send(server, mirror.place, &writes)).await;
+        }
+        Ok(answer)
+    };
+    let both = async { tokio::try_join!(server.store.flushed(), to_mirror) };
     debug_assert!(
         replica.membership().epoch == call.epoch && replica.tenure().is_some(),
         "only the primary of the epoch that a prepare names may vote on it"

@@ -122,7 +122,7 @@ pub(crate) fn rows_at(
 }
 
 fn order_forgotten() -> SqlError {
-    concurrent_update().detail("The table was sorted after the transaction began, and a segment has restarted since.")
+    concurrent_update().detail("The table was sorted after the transaction began, and the copies that knew the new order have been lost since.")
 }
 
 pub(crate) fn concurrent_update() -> SqlError {

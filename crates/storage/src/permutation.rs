@@ -1,14 +1,15 @@
 //! Remembers where a compaction that sorted its rows put each of them, so that a delete can follow its row.
 //!
 //! That takes some bytes for each row, which is too much for memory and for the log. So it lies in a temporary file of
-//! the process that sorted, for as long as a snapshot can see the replaced files. It is data that may be lost: after a
-//! restart or a failover, a transaction that would need it fails with 40001.
+//! the process that sorted, for as long as a snapshot can see the replaced files, and [the mirror gets a copy](crate::sort_orders).
+//! It is data that may be lost: once both processes have gone, a transaction that would need it fails with 40001.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use disk::{PageFile, Pageable};
 use model::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
 /// What the permutations of a copy may take in memory.
@@ -16,9 +17,14 @@ pub(crate) const BUDGET_BYTES: usize = 256 << 10;
 const PAGE_ROWS: usize = 48 << 10;
 
 #[derive(Clone, Default)]
-pub(crate) struct Permutation {
-    /// `None` in any process but the one that sorted.
-    pages: Option<Arc<[Page]>>,
+pub(crate) struct Permutation(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// Empty in a process that neither sorted nor has been sent them all.
+    pages: OnceLock<Arc<[Page]>>,
+    /// On a mirror, those that have come so far.
+    arriving: Mutex<PermutationBuilder>,
 }
 
 /// Some consecutive new rows.
@@ -33,7 +39,7 @@ impl Permutation {
     /// The new positions of the rows that had these ranks, or `None` if they are no longer known. May read the disk.
     pub fn positions_of(&self, ranks: &RoaringTreemap) -> Option<RoaringTreemap> {
         let mut positions = RoaringTreemap::new();
-        for (start, page) in (0..).step_by(PAGE_ROWS).zip(self.pages.as_deref()?) {
+        for (start, page) in (0..).step_by(PAGE_ROWS).zip(self.0.pages.get()?.iter()) {
             if ranks.contains(page.least.into()) || ranks.rank(page.greatest.into()) > ranks.rank(page.least.into()) {
                 let of_page = page.ranks.get().ok()?;
                 let sought = (start..).zip(of_page.iter()).filter(|(_, rank)| ranks.contains(u64::from(**rank)));
@@ -45,7 +51,7 @@ impl Permutation {
 
     /// The reverse of [`Permutation::positions_of`].
     pub fn ranks_at(&self, positions: &RoaringTreemap) -> Option<RoaringTreemap> {
-        let pages = self.pages.as_deref()?;
+        let pages = self.0.pages.get()?;
         let mut ranks = RoaringTreemap::new();
         let mut positions = positions.iter().map(|position| position as usize).peekable();
         while let Some(number) = positions.peek().map(|position| position / PAGE_ROWS) {
@@ -56,11 +62,52 @@ impl Permutation {
         }
         Some(ranks)
     }
+
+    pub fn page_count(&self) -> usize {
+        self.0.pages.get().map_or(0, |pages| pages.len())
+    }
+
+    /// The ranks in one page, or `None` if they are no longer known. May read the disk.
+    pub fn page(&self, number: usize) -> Option<Vec<u32>> {
+        Some(self.0.pages.get()?.get(number)?.ranks.get().ok()?.to_vec())
+    }
+
+    /// Takes the pages of a sort of so many rows, in order. Returns the whole with the last. May write to the disk.
+    pub fn receive(
+        &self,
+        number: usize,
+        ranks: &[u32],
+        rows: u64,
+        file: &Arc<PageFile>,
+    ) -> Result<Option<Permutation>> {
+        let mut arriving = self.0.arriving.lock();
+        // After an error nothing is kept, and only a first page is taken.
+        let mut builder = std::mem::take(&mut *arriving);
+        if number == 0 {
+            builder = PermutationBuilder::default();
+        }
+        if builder.rows != number as u64 * PAGE_ROWS as u64 {
+            return Err(SqlError::interrupted("a page of a sort's order came out of turn"));
+        }
+        ranks.iter().try_for_each(|rank| builder.push(*rank, file))?;
+        if builder.rows >= rows {
+            return builder.finish(rows, file).map(Some);
+        }
+        *arriving = builder;
+        Ok(None)
+    }
+
+    /// Makes this one, and its clones, know what `whole` does.
+    pub fn learn_from(&self, whole: &Permutation) {
+        if let Some(pages) = whole.0.pages.get() {
+            self.0.pages.get_or_init(|| pages.clone());
+        }
+    }
 }
 
 impl fmt::Debug for Permutation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Permutation").field("is_known", &self.pages.is_some()).finish()
+        f.debug_struct("Permutation").field("is_known", &self.0.pages.get().is_some()).finish()
     }
 }
 
@@ -86,7 +133,7 @@ impl PermutationBuilder {
             return Err(SqlError::internal("a compaction that sorted did not keep each row once"));
         }
         self.close_page(file)?;
-        Ok(Permutation { pages: Some(self.pages.into()) })
+        Ok(Permutation(Arc::new(Shared { pages: Arc::<[Page]>::from(self.pages).into(), arriving: Mutex::default() })))
     }
 
     fn close_page(&mut self, file: &Arc<PageFile>) -> Result<()> {

@@ -11,7 +11,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use model::call::{Call, TrafficClass};
 use model::{CoordinatorId, Term};
-use openraft::rt::WatchReceiver;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -86,15 +85,6 @@ impl ReplicatedLog {
     /// `None` if the peer is not taking part in Raft.
     pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
         self.peers.term_of(peer).await
-    }
-
-    /// Whether this coordinator leads, and the standby has answered one of its last few heartbeats.
-    pub fn is_acknowledged_by(&self, standby: CoordinatorId) -> bool {
-        let metrics = self.raft.metrics();
-        let sent_at = metrics.borrow_watched().heartbeat.as_ref().and_then(|all| *all.get(&standby)?);
-        sent_at.is_some_and(|at| {
-            openraft::Instant::elapsed(&*at) < self.peers.punctuality.timeout_scale().stretch(TIMEOUT)
-        })
     }
 }
 

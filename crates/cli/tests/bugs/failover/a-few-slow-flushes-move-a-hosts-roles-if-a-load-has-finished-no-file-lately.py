@@ -1,11 +1,10 @@
-"""In the midst of a load that has finished no file, one host's flushes take 1.2 s each for six seconds.
+"""In the midst of a load that has finished no file, one host's copies make about four flushes of 1.2 s each.
 
 They delay no commit, so they must not count for 15 s. The host lost all of its roles, for "its flushes slow for 3s".
 """
 
 import re
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import rig
@@ -22,18 +21,19 @@ with rig.Cluster(hosts=4, segments_per_host=2) as cluster, ThreadPoolExecutor() 
     session.execute("BEGIN; LOCK TABLE event IN ROW EXCLUSIVE MODE")
     outcome = pool.submit(rig.attempt, session, LOAD)
     earlier = cluster.logs().splitlines()
+    trace = cluster.dir / "flushes"
     options = ["--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_enter=1200ms", *(f"--attach={it['pid']}" for it in copies)]
-    disk = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", *options], stderr=subprocess.DEVNULL)
+    disk = subprocess.Popen(["strace", "-f", "-qq", f"-o{trace}", *options], stderr=subprocess.DEVNULL)
     for copy in copies:
         await_tracer(copy)
-    time.sleep(6)
+    has_flushed = rig.processes.wait_for(lambda: trace.read_text().count("(DELAYED)") >= 4 * len(copies), 120, every=0.1)
     disk.terminate()
     disk.wait()
     later = "\n".join(set(cluster.logs().splitlines()) - set(earlier))
-    if outcome.done():
-        rig.undecided(f"the load ended early: {outcome.result()}")
+    has_ended = outcome.done()
     session.cancel()
-    outcome.result()
+    if has_ended or not has_flushed:
+        rig.undecided(f"the load gave {outcome.result()} before the copies had made their flushes")
     streaks = re.findall(r"is to lose its role: .*its flushes slow for ([\d.]+)s", later)
     early = [streak for streak in streaks if EXCUSED < float(streak) < GRACE]
     rig.verdict(early, f"{len(early)} roles were lost for flushes that had been slow for {early} s")

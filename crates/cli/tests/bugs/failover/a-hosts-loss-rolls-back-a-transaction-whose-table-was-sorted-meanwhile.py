@@ -5,29 +5,20 @@ The COMMIT must succeed, since nobody else changed its rows. It got 40001, "The 
 
 import rig
 
-
-def commit_through(cluster, table, is_sorted, loses_host):
-    writer, loader = cluster.connect(), cluster.connect()
-    loader.execute(f"CREATE TABLE {table} (id int, weight int); CREATE INDEX {table}_id ON {table} (id)")
-    if is_sorted:
-        loader.execute(f"ALTER TABLE {table} CLUSTER ON {table}_id")
-    loader.execute(f"INSERT INTO {table} SELECT i * 7919::bigint % 100000, 0 FROM generate_series(1, 100000) i")
-    loader.execute(f"VACUUM {table}")
-    writer.execute(f"BEGIN; UPDATE {table} SET weight = 1 WHERE id BETWEEN 10 AND 60")
-    loader.execute(f"INSERT INTO {table} SELECT 100000 - i, 0 FROM generate_series(1, 50000) i")
-    loader.execute(f"VACUUM {table}")
-    if loses_host:
-        cluster.signal(cluster.processes(host="h3"))
-    outcome = rig.attempt(writer, "COMMIT")
-    if not cluster.heal():
-        rig.undecided("the cluster is not healthy")
-    return outcome
-
-
 with rig.Cluster(segments_per_host=1) as cluster:
     cluster.heal()
-    controls = [commit_through(cluster, "calm", True, False), commit_through(cluster, "unsorted", False, True)]
-    if controls != ["COMMIT"] * 2:
-        rig.undecided(f"the controls gave {controls}")
-    outcome = commit_through(cluster, "sorted", True, True)
-    rig.verdict(outcome != "COMMIT", f"the COMMIT gave {outcome}; without the fault, or without the declared order, it committed")
+    writer, repeatable, loader = (cluster.connect() for _ in range(3))
+    loader.execute("CREATE TABLE parcel (id int, weight int); CREATE INDEX parcel_id ON parcel (id); ALTER TABLE parcel CLUSTER ON parcel_id")
+    # Each segment's order takes more than one page.
+    loader.execute("INSERT INTO parcel SELECT i * 7919::bigint % 200000, 0 FROM generate_series(1, 200000) i")
+    loader.execute("VACUUM parcel")
+    writer.execute("BEGIN; UPDATE parcel SET weight = 1 WHERE id BETWEEN 10 AND 59")
+    repeatable.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM parcel")
+    loader.execute("INSERT INTO parcel SELECT 200000 - 2 * i, 2 FROM generate_series(1, 100000) i")
+    loader.execute("VACUUM parcel")
+    cluster.signal(cluster.processes(host="h3"))
+    outcomes = [rig.attempt(writer, "COMMIT"), rig.attempt(repeatable, "DELETE FROM parcel WHERE id >= 199900"), rig.attempt(repeatable, "COMMIT")]
+    counts = "count(*) FILTER (WHERE weight = 0), count(*) FILTER (WHERE weight = 1), count(*) FILTER (WHERE weight = 2)"
+    stale = "count(*) FILTER (WHERE weight = 0 AND (id BETWEEN 10 AND 59 OR id >= 199900))"
+    rows = rig.attempt(loader, f"SELECT {counts}, {stale} FROM parcel")
+    rig.verdict(outcomes != ["COMMIT", "DELETE 100", "COMMIT"] or rows != [(199850, 50, 100000, 0)], f"the statements gave {outcomes}, and left {rows}")
