@@ -261,6 +261,11 @@ impl ClusterState {
         self.lineage.get(&term).copied()
     }
 
+    /// The nonce of the first term. It tells apart two clusters that were founded from one file.
+    pub fn founding_nonce(&self) -> Option<u32> {
+        self.lineage.get_min().map(|(_, record)| record.nonce)
+    }
+
     /// Whether this log knows everything that a copy holds, however old.
     pub fn knows(&self, watermark: Watermark) -> bool {
         self.term_record(watermark.txn.term).is_some_and(|term| term.covers(watermark))
