@@ -52,7 +52,7 @@ mod write_gate;
 pub use committed_marks::{CommittedMarks, Marks};
 pub use custody::{Claims, Custody};
 pub use dials::{CoordinatorReport, FailedDial, Peer};
-pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts, SHARED_SLOW_STREAK};
+pub use failure_detector::{EXCUSED_SLOW_STREAK, FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};
 pub use host_speeds::HostLoad;
 pub use host_weights::USUAL_WEIGHT;

@@ -192,7 +192,7 @@ impl Server {
         // Any open writer may be a load. One that sorts or groups first has sent this copy nothing yet.
         let delays_only_a_load = self.has_writers.load(Ordering::Relaxed) && !self.store.has_prepared();
         let excused = |trouble: Duration| match delays_only_a_load && trouble < LOAD_GRACE {
-            true => trouble.min(protocol::SHARED_SLOW_STREAK),
+            true => trouble.min(protocol::EXCUSED_SLOW_STREAK),
             false => trouble,
         };
         Ok(Ok(Report {

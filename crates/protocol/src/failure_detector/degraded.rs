@@ -19,8 +19,9 @@ use crate::{LinkSpeed, Report};
 /// each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// One copy's word needs longer. With a heartbeat and the start of a tail, this holds commits for under five seconds.
-/// A copy whose slow flushes delay no commit reports no more than this for a while, and so only seconds another's word.
-pub const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
+const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
+/// What a copy reports of a longer streak that delays no commit. It falls just short of counting, and only seconds another's word.
+pub const EXCUSED_SLOW_STREAK: Duration = SHARED_SLOW_STREAK.saturating_sub(Duration::from_nanos(1));
 
 type ReportsByHost<'a> = BTreeMap<HostId, Vec<&'a Report>>;
 
@@ -50,7 +51,7 @@ impl DegradedHosts {
             // The copies on one of several disks lose their roles one by one.
             let on_its_disk = || its.iter().filter(|report| !report.has_separate_disk);
             let slow = on_its_disk().filter(|report| report.slow_streak > long_streak).count();
-            let excused = on_its_disk().filter(|report| report.slow_streak == SHARED_SLOW_STREAK).count();
+            let excused = on_its_disk().filter(|report| report.slow_streak == EXCUSED_SLOW_STREAK).count();
             let has_slow_disk = slow + excused >= 2 && (slow > 0 || is_known);
             // One copy's trouble costs only that copy its role.
             let mut troubles: Vec<_> =

@@ -32,7 +32,7 @@ use roaring::RoaringBitmap;
 use self::absence::PlannedAbsence;
 use self::cuts::Cuts;
 use self::degraded::DegradedHosts;
-pub use self::degraded::SHARED_SLOW_STREAK;
+pub use self::degraded::EXCUSED_SLOW_STREAK;
 use self::disk_budget::DiskBudget;
 pub use self::penalty::Penalty;
 pub use self::restarts::Restarts;
