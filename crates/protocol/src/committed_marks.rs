@@ -11,8 +11,6 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use model::{CommitNumber, ObjectId};
 
-use crate::ClusterState;
-
 /// For each object, in a commit's record. The state keeps up to twice as many.
 const MAX_NAMED: usize = 1000;
 const MAX_OBJECTS: usize = 128;
@@ -100,20 +98,6 @@ impl CommittedMarks {
     pub fn last_of(&self, object: ObjectId, name: u64) -> CommitNumber {
         let named = self.objects.get(&object).and_then(|known| known.named.get(&name));
         named.copied().unwrap_or_default().max(self.last_of_all(object))
-    }
-}
-
-impl ClusterState {
-    pub fn committed_marks(&self) -> CommittedMarks {
-        self.marks.clone().unwrap_or_else(|| CommittedMarks::after(self.commit))
-    }
-
-    /// Call before the state has the commit. One that did not record its marks may have had any.
-    pub(crate) fn note_marks(&mut self, commit: CommitNumber, marks: Option<&Marks>) {
-        match marks {
-            Some(marks) => self.marks.get_or_insert(CommittedMarks::after(self.commit)).note(commit, marks),
-            None => self.marks = None,
-        }
     }
 }
 

@@ -36,6 +36,7 @@ pub use self::restoring::{
     TableChoice,
 };
 use self::timeline::{Timeline, TimelineChange};
+use crate::committed_marks::{CommittedMarks, Marks};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -115,7 +116,7 @@ pub struct CommitRecord {
     /// The term of the leader that proposes it, if that has inherited the transaction.
     pub inherited_in: Option<Term>,
     /// The marks that it holds. They are not recorded below cluster version 7.
-    pub marks: Option<crate::Marks>,
+    pub marks: Option<Marks>,
 }
 
 /// Why a command changed nothing.
@@ -167,7 +168,7 @@ pub struct ClusterState {
     pub(crate) reserved_tid_aliases: u32,
     pub(crate) forfeits: BTreeMap<CoordinatorId, u64>,
     /// `None` if the last commit did not record its marks.
-    pub(crate) marks: Option<crate::CommittedMarks>,
+    pub(crate) marks: Option<CommittedMarks>,
 }
 
 impl ClusterState {
@@ -264,6 +265,10 @@ impl ClusterState {
     /// The nonce of the first term. It tells apart two clusters that were founded from one file.
     pub fn founding_nonce(&self) -> Option<u32> {
         self.lineage.get_min().map(|(_, record)| record.nonce)
+    }
+
+    pub fn committed_marks(&self) -> CommittedMarks {
+        self.marks.clone().unwrap_or_else(|| CommittedMarks::after(self.commit))
     }
 
     /// Whether this log knows everything that a copy holds, however old.
@@ -423,7 +428,11 @@ impl ClusterState {
 
         self.note_writes(record, is_restoring);
         let commit = self.commit.next();
-        self.note_marks(commit, record.marks.as_ref());
+        match &record.marks {
+            Some(marks) => self.marks.get_or_insert(CommittedMarks::after(self.commit)).note(commit, marks),
+            // It may have had any.
+            None => self.marks = None,
+        }
         self.commit = commit;
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
