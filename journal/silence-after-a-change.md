@@ -9,7 +9,7 @@ Each detector was then asked what it concludes just after a change, at 48, 192 a
 | Detector | Just after a change | How it is known |
 | --- | --- | --- |
 | Probes | Wrong, and mended. A plan that changed only the interval also forgot a real cut for up to 15 s. | Unit tests |
-| Silence of copies | Wrong, and mended. A new leader's clock ran while it dialled, so if its first round took over 3 to 6 s, the last copies lost their roles. Their clock now stands while first answers come less than 1.5 s apart. | The detector alone, at all three widths |
+| Silence of copies | Wrong, and mended. A new leader's clock ran while it dialled, so if its first round took over 3 to 6 s, the last copies lost their roles. Among over 64 copies, their clock now stands while first answers come less than 1.5 s apart. Doing so in small clusters too slowed the replacement of a degraded leader's copies, which the simulation caught. | The detector alone, at all three widths |
 | Making the plans | The leader sorted all homes for each copy, under the detector's lock. Above 256 hosts it now sorts only the neighbours'. | Reading; not timed |
 | Slow links | A plan abandoned the bandwidth probes on their way. They now go on. | Reading |
 | Failed dials | Sound: they count only for as long as both ends have answered this leader. | Reading |

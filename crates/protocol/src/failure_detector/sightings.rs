@@ -13,6 +13,8 @@ use crate::{HEARTBEAT, Member, Membership, Penalty, Place, Report, Restarts, Tim
 
 /// A report older than three heartbeats is no ground for giving a copy a role.
 pub(super) const FRESH: Duration = Duration::from_millis(1500);
+/// A new leader reaches so many copies in no time, so a late first answer among them is no reason to wait longer for the rest.
+const DIALLED_AT_ONCE: usize = 64;
 const QUICK_FLUSH: Duration = Duration::from_millis(250);
 /// A disk that has been in trouble for this long does not count as holding a copy that works.
 pub const FAILING_DISK: Duration = Duration::from_secs(5);
@@ -119,6 +121,9 @@ impl Sightings {
 
     /// Leaves the leader's first round of calls out of the silence of the copies that it has yet to reach.
     pub fn excuse_first_round(&mut self) {
+        if self.copies.len() <= DIALLED_AT_ONCE {
+            return;
+        }
         for unheard in self.copies.values_mut().filter(|it| it.report.is_none() && !it.is_refusing) {
             unheard.heard_at = unheard.heard_at.max(self.first_round_until);
         }
