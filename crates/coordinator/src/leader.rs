@@ -255,15 +255,6 @@ impl Leader {
         self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
     }
 
-    /// Whether a standby does not answer, for another reason than that large packets are being lost. That fault could be this
-    /// host's, and the next leader would then find the standby well.
-    pub async fn finds_silent(&self, standby: CoordinatorId) -> bool {
-        let peers = &self.log.peers;
-        let address = peers.directory.current().coordinator_address(standby);
-        let (is_heard, trial) = tokio::join!(self.hears_from(standby), peers.network.try_link(&address));
-        !is_heard && trial != interconnect::LinkTrial::OnlySmallPackets
-    }
-
     /// Whether it has a majority, and a log that is not known to have lost commits.
     pub fn is_serving(&self) -> bool {
         *self.has_majority.borrow() && !self.vouching.is_alarmed()

@@ -30,7 +30,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A standby that does not renew its link loses it after this many failed checks in a row, which take about as long as
 /// it takes to declare a primary lost.
 const MISSED_CHECKS: u32 = 3;
-/// It loses it after this long even if its control threads still answer, or small packets get through.
+/// It loses it after this long even if its control threads still answer.
 const MAX_SILENCE: Duration = Duration::from_secs(25);
 /// How long inherited transactions are kept for a coordinator that has not opened a link.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -198,8 +198,7 @@ impl Server {
             sleep(CHECK_INTERVAL).await;
             let Some(table) = self.table_of(standby) else { continue };
             let is_late = table.renewed_at().elapsed() > CHECK_INTERVAL;
-            let is_silent = is_late && self.leader.finds_silent(standby).await;
-            missed = if is_silent { missed + 1 } else { 0 };
+            missed = if is_late && !self.leader.hears_from(standby).await { missed + 1 } else { 0 };
             if missed < MISSED_CHECKS && table.renewed_at().elapsed() < MAX_SILENCE {
                 continue;
             }
