@@ -111,8 +111,9 @@ impl Leader {
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;
         }
-        let advisory_locks = handovers.succession.locks_of_drained_leader(&log, term).await;
-        let locks = LockManager::after(log.applied.borrow().state.commit());
+        let applied = log.applied.borrow().clone();
+        let locks = LockManager::after(applied.state.commit(), applied.state.committed_marks());
+        drop(applied);
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
         let vouching = Vouching::new(&log.applied.borrow().state, log.continuity.clone());
@@ -151,8 +152,8 @@ impl Leader {
             numbering: Numbering::default(),
         });
         leader.reserve_ids_of(leader.applied().state.catalog());
-        let _depose_when_dropped = handovers.succession.begin(&leader);
-        if !leader.inherit(&handovers.succession, advisory_locks).await {
+        let _depose_when_dropped = crate::succession::Tenure(&leader);
+        if !leader.inherit(&handovers.succession).await {
             return;
         }
         announce(&leader, true);

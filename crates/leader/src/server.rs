@@ -13,7 +13,6 @@ use coordinator::{ABSENCE_GRACE, AliasNumbering, Inherited, Leader, LocalLog};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
-use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -124,7 +123,7 @@ impl Server {
         }
         let mut unclaimed = std::mem::take(&mut *self.unclaimed.lock());
         for id in coordinator_ids() {
-            self.leader.forfeit(id, unclaimed.extract_if(.., |_, it| it.owner == Some(id)).collect());
+            self.leader.forfeit(id, unclaimed.extract_if(.., |_, it| it.owner == id).collect());
         }
         drop(unclaimed);
         std::future::pending().await
@@ -140,13 +139,7 @@ impl Server {
         let mut coordinators = self.coordinators.lock();
         let peer = coordinators.get_mut(&id).ok_or_else(link_lost)?;
         let mut open = peer.table.take().map(|earlier| earlier.end()).unwrap_or_default();
-        if self.log.read(|state| state.version()) < FormatVersion::V6 {
-            open.clear();
-        }
-        let is_own = |txn: &TxnId, inherited: &mut Inherited| match inherited.owner {
-            Some(owner) => owner == id,
-            None => transactions.iter().any(|(_, claimed)| claimed == txn),
-        };
+        let is_own = |_: &TxnId, inherited: &mut Inherited| inherited.owner == id;
         open.extend(self.unclaimed.lock().extract_if(.., is_own).map(|(txn, it)| (txn, it.transaction.into())));
 
         let mut leased: BTreeMap<_, _> = sessions.into_iter().map(|(lease, it)| (lease, Leased::Session(it))).collect();

@@ -84,11 +84,17 @@ impl ReplicatedLog {
 
     /// `None` if the peer is not taking part in Raft.
     pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
-        let punctuality = &self.peers.punctuality;
+        self.peers.term_of(peer).await
+    }
+}
+
+impl Peers {
+    /// See [`ReplicatedLog::term_of`].
+    pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
         let asked_at = Instant::now();
-        let limit = punctuality.timeout_scale().stretch(TIMEOUT);
-        let term = self.peers.call_fenced(peer, WhichTerm { fence: None }, limit).await.ok()?;
-        punctuality.note_delay(asked_at.elapsed());
+        let limit = self.punctuality.timeout_scale().stretch(TIMEOUT);
+        let term = self.call_fenced(peer, WhichTerm { fence: None }, limit).await.ok()?;
+        self.punctuality.note_delay(asked_at.elapsed());
         Some(term)
     }
 }

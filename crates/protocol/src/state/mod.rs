@@ -37,6 +37,7 @@ pub use self::restoring::{
     TableChoice,
 };
 use self::timeline::{Timeline, TimelineChange};
+use crate::committed_marks::{CommittedMarks, Marks};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -115,6 +116,8 @@ pub struct CommitRecord {
     pub digests: Vec<(SegmentId, WriteSetDigest)>,
     /// The term of the leader that proposes it, if that has inherited the transaction.
     pub inherited_in: Option<Term>,
+    /// The marks that it holds. They are not recorded below cluster version 7.
+    pub marks: Option<Marks>,
 }
 
 /// Why a command changed nothing.
@@ -167,6 +170,8 @@ pub struct ClusterState {
     pub(crate) versions: versions::Versions,
     pub(crate) reserved_tid_aliases: u32,
     pub(crate) forfeits: BTreeMap<CoordinatorId, u64>,
+    /// `None` if the last commit did not record its marks.
+    pub(crate) marks: Option<CommittedMarks>,
 }
 
 impl ClusterState {
@@ -265,9 +270,8 @@ impl ClusterState {
         self.lineage.get_min().map(|(_, record)| record.nonce)
     }
 
-    /// The last term before this one in which a leader served.
-    pub fn term_before(&self, term: Term) -> Option<Term> {
-        self.lineage.range(..term).next_back().map(|(earlier, _)| *earlier)
+    pub fn committed_marks(&self) -> CommittedMarks {
+        self.marks.clone().unwrap_or_else(|| CommittedMarks::after(self.commit))
     }
 
     /// Whether this log knows everything that a copy holds, however old.
@@ -429,6 +433,11 @@ impl ClusterState {
         self.note_lasting_writes(record);
         self.note_writes(record, is_restoring);
         let commit = self.commit.next();
+        match &record.marks {
+            Some(marks) => self.marks.get_or_insert(CommittedMarks::after(self.commit)).note(commit, marks),
+            // It may have had any.
+            None => self.marks = None,
+        }
         self.commit = commit;
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
@@ -647,6 +656,7 @@ mod tests {
             catalog,
             digests: Vec::new(),
             inherited_in: None,
+            marks: None,
         };
         state.apply(Term(1), &Command::Commit(record)).is_ok()
     }
@@ -693,6 +703,7 @@ mod tests {
             catalog,
             digests,
             inherited_in: None,
+            marks: None,
         };
         state.apply(Term(1), &Command::Commit(unlisted)).unwrap();
         assert_eq!(versions(&state), [4, 4]);
@@ -712,6 +723,7 @@ mod tests {
                 catalog,
                 digests: Vec::new(),
                 inherited_in: None,
+                marks: None,
             })
         };
         assert_eq!(state.apply(Term(1), &record(0)), Ok(CommitNumber(1)));
