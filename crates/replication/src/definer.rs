@@ -15,7 +15,7 @@ use model::{Result, SqlError, SqlState};
 use sql::{Refresh, SubscriptionAction as Action, SubscriptionOptions, SubscriptionStatement};
 
 use crate::conninfo;
-use crate::source::{COPY_AGAIN, Source};
+use crate::source::{COPY_AGAIN, Slot, Source};
 
 pub struct Definer<'a> {
     pub catalog: &'a Catalog,
@@ -166,7 +166,7 @@ impl Definer<'_> {
         let mut position = None;
         let mut temporary_slot = None;
         if connects {
-            let mut source = Source::connect(&new, self.memory).await?;
+            let mut source = Source::connect(&new, None, self.memory).await?;
             let end = self.list_first(&mut source, &mut new, Refresh { copies_data }).await?;
             let start = match &new.slot {
                 Some(slot) if creates_slot => {
@@ -205,7 +205,8 @@ impl Definer<'_> {
             new.slot.as_ref().ok_or_else(|| refusal("cannot enable subscription that does not have a slot name"))?;
         let here = Some(self.leader.config().cluster_id);
         if new.site != here {
-            let confirmed = free_slot(&mut Source::connect(new, self.memory).await?, slot).await?;
+            let mut source = Source::connect(new, self.catalog.progress_of(new.id).position, self.memory).await?;
+            let confirmed = free_slot(&mut source, slot).await?;
             let position = self.position(new);
             if let Some(confirmed) = confirmed.filter(|confirmed| *confirmed > position && position != Lsn(0)) {
                 let message =
@@ -223,8 +224,7 @@ impl Definer<'_> {
             let outcome = if old.site == Some(self.leader.config().cluster_id) {
                 self.is_alone.clone()?;
                 let hint = "To drop it without its slot, DISABLE it and SET (slot_name = NONE) first.";
-                let dropping = async { Source::connect(&old, self.memory).await?.drop_slot(slot).await };
-                if dropping.await.map_err(|error| error.hint(hint))? { "dropped" } else { "found no" }
+                self.drop_slot(&old, slot).await.map_err(|error| error.hint(hint))?
             } else {
                 "left another cluster's"
             };
@@ -235,6 +235,18 @@ impl Definer<'_> {
             notices,
             new_slot: None,
         })
+    }
+
+    /// Returns what became of the slot.
+    async fn drop_slot(&self, subscription: &Subscription, name: &str) -> Result<&'static str> {
+        let position = self.catalog.progress_of(subscription.id).position;
+        let (mut source, is_same) = Source::connect_on_any_timeline(subscription, position, self.memory).await?;
+        // A server that was promoted may have this subscription's slot, or else that of another subscriber with the same name.
+        let is_anothers = |slot: Slot| slot.is_active || slot.confirmed > self.position(subscription);
+        if !is_same && source.slot(name).await?.is_some_and(is_anothers) {
+            return Ok("left another subscriber's");
+        }
+        Ok(if source.drop_slot(name).await? { "dropped" } else { "found no" })
     }
 }
 

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `definer` | what CREATE, ALTER and DROP SUBSCRIPTION ask of the source, and change in the catalog |
 //! | `listing` | which tables a subscription follows, and from where other publications take over |
+//! | `identity` | the proof that a connection has reached the source, and no other server |
 //! | `stream` | the changes of a slot, and the feedback that lets the source drop its log |
 //! | `source`, `publications` | the questions about the log and slots, and about publications and their tables |
 //! | `snapshot` | the rows for a copy |
@@ -17,6 +18,7 @@
 mod connection;
 mod conninfo;
 mod definer;
+mod identity;
 mod listing;
 pub mod pgoutput;
 mod publications;
@@ -26,6 +28,7 @@ mod stream;
 mod tls;
 
 pub use definer::{Defined, Definer, NewSlot};
+pub use identity::{DIVERGED, Server};
 pub use listing::{local_table, shared_table};
 pub use publications::PublishedTable;
 pub use source::{COPY_AGAIN, Moment, Source, quoted, quoted_name};

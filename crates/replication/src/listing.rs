@@ -74,7 +74,7 @@ impl Definer<'_> {
         how: Refresh,
     ) -> Result<SourcePosition> {
         // A table that is published after this has no change before it.
-        let end = source.end_of_log(None).await?;
+        let end = source.end_of_log().await?;
         new.tables = self.list_tables(source, new, &HashSet::new(), Some(how)).await?;
         new.listed_at = Some(end.lsn);
         Ok(end)
@@ -88,8 +88,8 @@ impl Definer<'_> {
         refresh: Option<Refresh>,
     ) -> Result<()> {
         let progress = self.catalog.progress_of(old.id);
-        let mut source = Source::connect(new, self.memory).await?;
-        let mut listed_at = source.end_of_log(progress.position).await?.lsn;
+        let mut source = Source::connect_for_listing(new, &progress, self.memory).await?;
+        let mut listed_at = source.end_of_log().await?.lsn;
         let switches = new.publications != old.publications && progress.position.is_some();
         let mut unbroken: HashSet<_> = old.tables.iter().map(|table| table.source).collect();
         // A table that has left the former publications has a gap. If one of those is missing, the stream will not pass that.
@@ -135,9 +135,11 @@ impl Definer<'_> {
         }
         let known = subscription.tables.iter().filter(|table| self.catalog.get(table.local).is_some());
         let known: HashMap<_, _> = known.map(|table| (table.source, table)).collect();
+        let has_position = self.catalog.progress_of(subscription.id).position.is_some();
         let mut tables = Vec::new();
         for published in published {
-            let known = known.get(&published.id);
+            // Until there is a position, the ids may be another server's.
+            let known = known.get(&published.id).filter(|known| has_position || known.name == published.name);
             let mut publications = published.publications;
             let (local, needs_copy) = match (known, refresh) {
                 (Some(known), _) if known.needs_copy => (known.local, true),

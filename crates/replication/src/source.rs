@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use memory::Account;
-use model::catalog::{Lsn, QualifiedName, SourcePosition, Subscription};
+use model::catalog::{Lsn, QualifiedName, SourcePosition};
 use model::{Result, SqlError, SqlState};
 
 use crate::connection::{Connection, Row, unexpected};
+use crate::identity::Server;
 
-/// Earlier ones have no column lists or row filters in `pg_publication_tables`.
-const OLDEST_SOURCE: u32 = 15;
-const FIRST_WITH_TRANSACTION_TIMEOUT: u32 = 17;
 const EVICTION_TRIES: u32 = 50;
 const EVICTION_PAUSE: Duration = Duration::from_millis(100);
 /// The remedy when changes cannot be had any more.
@@ -20,6 +17,9 @@ pub struct Source {
     pub(crate) connection: Connection,
     /// PostgreSQL's major version.
     pub(crate) version: u32,
+    /// The process that serves the connection.
+    pub(crate) pid: i32,
+    pub server: Server,
 }
 
 pub struct Slot {
@@ -61,43 +61,14 @@ fn lsn(row: &Row, column: usize) -> Result<Lsn> {
 }
 
 impl Source {
-    /// A connection that takes the commands of replication as well as SQL.
-    pub async fn connect(subscription: &Subscription, memory: &Account) -> Result<Source> {
-        Source::open(subscription, true, memory).await
-    }
-
-    /// A connection that takes only SQL, and none of the source's few `max_wal_senders`.
-    pub async fn connect_for_sql(subscription: &Subscription, memory: &Account) -> Result<Source> {
-        Source::open(subscription, false, memory).await
-    }
-
-    async fn open(subscription: &Subscription, is_walsender: bool, memory: &Account) -> Result<Source> {
-        let connection = Connection::open(&subscription.connection, &subscription.name, is_walsender, memory).await?;
-        let mut source = Source { connection, version: 0 };
-        source.version = number::<u32>(&source.row("SHOW server_version_num").await?, 0)? / 10_000;
-        if source.version < OLDEST_SOURCE {
-            return Err(SqlError::unsupported(format!("a publisher older than PostgreSQL {OLDEST_SOURCE}")));
-        }
-        if source.version >= FIRST_WITH_TRANSACTION_TIMEOUT {
-            source.connection.query("SET transaction_timeout = 0").await?;
-        }
-        Ok(source)
-    }
-
     pub(crate) async fn row(&mut self, sql: &str) -> Result<Row> {
         self.connection.query(sql).await?.pop().ok_or_else(unexpected)
     }
 
-    /// The end of what the source has flushed. Fails unless `position` is in the same log.
-    pub async fn end_of_log(&mut self, position: Option<SourcePosition>) -> Result<SourcePosition> {
+    /// The end of what the source has flushed.
+    pub async fn end_of_log(&mut self) -> Result<SourcePosition> {
         let row = self.row("IDENTIFY_SYSTEM").await?;
-        let end = SourcePosition { system: number(&row, 0)?, timeline: number(&row, 1)?, lsn: lsn(&row, 2)? };
-        if position.is_none_or(|it| (it.system, it.timeline) == (end.system, end.timeline)) {
-            return Ok(end);
-        }
-        let message = "the publisher is another server than before, or has been restored or promoted";
-        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-            .hint(format!("Point the subscription at the former server. If that is gone: {COPY_AGAIN}")))
+        Ok(SourcePosition { system: number(&row, 0)?, timeline: number(&row, 1)?, lsn: lsn(&row, 2)? })
     }
 
     pub async fn is_standby(&mut self) -> Result<bool> {

@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use itertools::Itertools;
-use memory::{Account, Reservation};
-use model::catalog::{Lsn, Subscription};
+use memory::Reservation;
+use model::catalog::Lsn;
 use model::{Result, SqlError, SqlState};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, lost};
+use crate::identity::Server;
 use crate::pgoutput::Event;
-use crate::source::{COPY_AGAIN, Source, literal, number, quoted};
+use crate::source::{COPY_AGAIN, Source, literal, quoted};
 
 /// So much is read ahead, which lets the source decode while earlier changes are applied.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -38,17 +39,9 @@ pub struct Stream {
 
 impl Stream {
     /// If the slot has been confirmed beyond `from`, the source silently starts there instead.
-    pub async fn start(
-        mut source: Source,
-        subscription: &Subscription,
-        slot: &str,
-        from: Lsn,
-        publications: &[String],
-        memory: &Account,
-    ) -> Result<Stream> {
-        let _memory = memory.require(BUFFER_BYTES)?;
-        let pid = number(&source.row("SELECT pg_backend_pid()").await?, 0)?;
-        let peer = Peer { subscription: subscription.clone(), pid, memory: memory.clone() };
+    pub async fn start(source: Source, slot: &str, from: Lsn, publications: &[String]) -> Result<Stream> {
+        let _memory = source.server.memory.require(BUFFER_BYTES)?;
+        let peer = Peer { server: source.server, pid: source.pid };
         let mut connection = source.connection;
         let names = literal(&publications.iter().map(|name| quoted(name)).join(","));
         let options = format!("proto_version '1', publication_names {names}");
@@ -86,16 +79,15 @@ impl Stream {
 
 /// The source's process that sends the stream.
 struct Peer {
-    subscription: Subscription,
+    server: Server,
     pid: i32,
-    memory: Account,
 }
 
 impl Peer {
     /// PostgreSQL 15 says nothing while it passes over a large rewrite. One that had lost this end would have given up its slot.
     async fn is_at_work(&self) -> bool {
         let sql = format!("SELECT FROM pg_replication_slots WHERE active_pid = {}", self.pid);
-        let ask = async { Source::connect_for_sql(&self.subscription, &self.memory).await?.row(&sql).await };
+        let ask = async { self.server.connect_for_sql().await?.row(&sql).await };
         tokio::time::timeout(RECEIVE_TIMEOUT, ask).await.is_ok_and(|row| row.is_ok())
     }
 }

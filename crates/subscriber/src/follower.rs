@@ -17,7 +17,7 @@ use model::catalog::{
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 use replication::pgoutput::Event;
-use replication::{Source, shared_table};
+use replication::{Server, shared_table};
 use tokio::sync::Mutex;
 
 use crate::batch::{Batch, Search};
@@ -71,7 +71,7 @@ impl<'a> Follower<'a> {
             current.earlier.push(Stretch { publications: progress.publications.clone(), until: position });
         }
         let memory = target.session.memory().clone();
-        let membership = Membership::new(subscription, leader, memory.clone());
+        let membership = Membership::new(subscription, leader);
         Follower {
             subscription,
             leader,
@@ -107,7 +107,9 @@ impl<'a> Follower<'a> {
             self.current.followed_from = Some(stream.position.lsn);
         }
         match Box::pin(self.follow(&mut stream)).await {
-            Err(error) if stream.is_checked() && self.may_switch_early(&error).await? => self.switch_early().await,
+            Err(error) if stream.is_checked() && self.may_switch_early(&error, &stream.server).await? => {
+                self.switch_early().await
+            }
             outcome => outcome,
         }
     }
@@ -127,7 +129,7 @@ impl<'a> Follower<'a> {
         loop {
             if needs_copy && self.batch.copied_at.is_none() && self.batch.reached >= copy_from && stream.is_checked() {
                 if self.batch.is_empty() {
-                    self.copy_tables(position).await?;
+                    self.copy_tables(&stream.server).await?;
                 }
                 self.batch.hurry(Instant::now());
             }
@@ -153,9 +155,9 @@ impl<'a> Follower<'a> {
                 return self.commit(position).await;
             }
             let is_keepalive = matches!(event, Event::Keepalive { .. });
-            self.take(event, bytes).await?;
+            self.take(event, bytes, &stream.server).await?;
             if self.batch.needs_probe(Instant::now()) {
-                self.probe().await;
+                self.probe(&stream.server).await;
             }
             if self.batch.open.is_none()
                 && self.batch.is_due(self.search, Instant::now())
@@ -185,15 +187,14 @@ impl<'a> Follower<'a> {
     }
 
     /// If it fails, the lag only looks greater. A connection that was kept would hold up a smart shutdown of the source.
-    async fn probe(&mut self) {
-        let (subscription, memory) = (self.subscription, &self.memory);
-        let ask = async { Source::connect_for_sql(subscription, memory).await?.latest_moment().await };
+    async fn probe(&mut self, server: &Server) {
+        let ask = async { server.connect_for_sql().await?.latest_moment().await };
         let moment = tokio::time::timeout(PROBE_TIMEOUT, ask).await.ok().and_then(Result::ok).flatten();
         self.batch.probed(moment);
     }
 
     /// Whether the former publications cannot give the very next transaction, and the next ones have all that they would.
-    async fn may_switch_early(&mut self, error: &SqlError) -> Result<bool> {
+    async fn may_switch_early(&mut self, error: &SqlError, server: &Server) -> Result<bool> {
         let Subscription { former_publications, publications, tables, slot, .. } = &**self.subscription;
         let (Some(stretch), Some(slot)) = (self.stretch, slot) else { return Ok(false) };
         if is_transient(error) || self.batch.has_several() {
@@ -201,7 +202,7 @@ impl<'a> Follower<'a> {
         }
         let next = former_publications.iter().find(|next| next.until > stretch.until);
         let next = next.map_or(publications, |next| &next.publications);
-        let mut source = Source::connect_for_sql(self.subscription, &self.memory).await?;
+        let mut source = server.connect_for_sql().await?;
         // A stop that can be mended is not given up for a publication that may be missing. One that was renamed looks new.
         let added = Vec::from_iter(next.iter().filter(|name| !stretch.publications.contains(name)).cloned());
         let is_only_way = error.state == SqlState::UNDEFINED_OBJECT;
@@ -223,13 +224,12 @@ impl<'a> Follower<'a> {
         self.leader.begin().await?.commit(leader::Changes { catalog, ..Default::default() }).await
     }
 
-    async fn copy_tables(&mut self, position: SourcePosition) -> Result<()> {
+    async fn copy_tables(&mut self, server: &Server) -> Result<()> {
         let awaiting = Vec::from_iter(self.subscription.tables.iter().filter(|table| table.needs_copy));
         for table in &awaiting {
             self.check_has_no_earlier_rows(table).await.map_err(about(&table.name))?;
         }
-        let mut source = Source::connect(self.subscription, &self.memory).await?;
-        source.end_of_log(Some(position)).await?;
+        let mut source = server.connect().await?;
         self.batch.probed(source.latest_moment().await?);
         let snapshot = source.take_snapshot().await?;
         let mut published = source.published_tables(&self.subscription.publications).await?;
@@ -240,7 +240,7 @@ impl<'a> Follower<'a> {
             return Err(about(&table.name)(error.hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.")));
         }
         let emptied = source.hold(&published).await?;
-        let held_at = source.end_of_log(Some(position)).await?.lsn;
+        let held_at = source.end_of_log().await?.lsn;
         for table in published.iter().filter(|table| !emptied.contains(&table.id)) {
             let local = self.membership.listed(table.id).expect("the others were left out").local;
             self.target.copy(local, table, &mut source).await.map_err(about(&table.name))?;
@@ -268,7 +268,7 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    async fn take(&mut self, event: Event, bytes: usize) -> Result<()> {
+    async fn take(&mut self, event: Event, bytes: usize, server: &Server) -> Result<()> {
         let is_skipped = self.batch.open.is_some() && self.batch.open == self.subscription.skip;
         match event {
             Event::Keepalive { lsn, .. } => self.batch.reach(lsn),
@@ -281,14 +281,14 @@ impl<'a> Follower<'a> {
             Event::Relation(_) | Event::Other => {}
             _ if is_skipped => {}
             Event::Row(id, change) => {
-                if let Some((shape, to)) = self.admit(id).await? {
+                if let Some((shape, to)) = self.admit(id, server).await? {
                     self.pending.add(&shape, to, change)?;
                 }
             }
             Event::Truncate(ids) => {
                 for id in ids {
                     self.membership.note_truncate(id, self.batch.open.ok_or_else(out_of_order)?);
-                    if let Some((shape, to)) = self.admit(id).await? {
+                    if let Some((shape, to)) = self.admit(id, server).await? {
                         self.pending.truncate(&shape, to);
                     }
                 }
@@ -307,10 +307,10 @@ impl<'a> Follower<'a> {
     }
 
     /// Makes way for a change of the open transaction to this table of the source, unless it is passed over.
-    async fn admit(&mut self, id: u32) -> Result<Option<(Arc<Shape>, Destination)>> {
+    async fn admit(&mut self, id: u32, server: &Server) -> Result<Option<(Arc<Shape>, Destination)>> {
         let finish: Lsn = self.batch.open.ok_or_else(out_of_order)?;
         let shape = self.relations.shape(id)?;
-        let Some(to) = self.membership.destination(&shape, finish).await? else { return Ok(None) };
+        let Some(to) = self.membership.destination(&shape, finish, server).await? else { return Ok(None) };
         if self.pending.must_precede(&shape, to) {
             self.apply_pending().await?;
         }

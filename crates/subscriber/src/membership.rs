@@ -8,10 +8,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use leader::LeaderHandle;
-use memory::Account;
 use model::catalog::{Catalog, FormerTable, Lsn, QualifiedName, SubscribedTable, Subscription};
 use model::{ObjectId, Result, SqlError, SqlState};
-use replication::{Source, shared_table};
+use replication::{Server, shared_table};
 
 use crate::relations::Shape;
 use crate::target::about;
@@ -22,7 +21,6 @@ const REFRESH: &str = "run ALTER SUBSCRIPTION ... REFRESH PUBLICATION";
 pub(crate) struct Membership<'a> {
     subscription: &'a Subscription,
     leader: &'a LeaderHandle,
-    memory: Account,
     /// As of the try's start.
     catalog: Catalog,
     listed: HashMap<u32, &'a SubscribedTable>,
@@ -69,11 +67,10 @@ fn shares_rows(name: &QualifiedName, with: &QualifiedName) -> SqlError {
 }
 
 impl<'a> Membership<'a> {
-    pub fn new(subscription: &'a Subscription, leader: &'a LeaderHandle, memory: Account) -> Membership<'a> {
+    pub fn new(subscription: &'a Subscription, leader: &'a LeaderHandle) -> Membership<'a> {
         Membership {
             subscription,
             leader,
-            memory,
             catalog: leader.latest_catalog().within(subscription.database),
             listed: subscription.tables.iter().map(|table| (table.source, table)).collect(),
             listed_here: subscription.tables.iter().map(|table| table.local).collect(),
@@ -115,7 +112,12 @@ impl<'a> Membership<'a> {
     }
 
     /// For a change of the transaction that finishes at `finish`. `None` if it is passed over.
-    pub async fn destination(&mut self, shape: &Arc<Shape>, finish: Lsn) -> Result<Option<Destination>> {
+    pub async fn destination(
+        &mut self,
+        shape: &Arc<Shape>,
+        finish: Lsn,
+        server: &Server,
+    ) -> Result<Option<Destination>> {
         let (id, name) = (shape.relation.id, &shape.relation.name);
         if let Some(table) = self.listed(id) {
             let mut apart = shape.partitions.iter().filter_map(|id| self.listed(*id));
@@ -131,7 +133,7 @@ impl<'a> Membership<'a> {
             return Ok(is_wanted.then_some(Destination { local: former.table.local, is_former: true }));
         }
         if self.unlisted.get(&id).is_none_or(|known| !Arc::ptr_eq(&known.shape, shape)) {
-            let found = self.look_up(shape).await?;
+            let found = self.look_up(shape, server).await?;
             self.unlisted.insert(id, found);
         }
         let Unlisted { local, relatives, .. } = &self.unlisted[&id];
@@ -152,9 +154,9 @@ impl<'a> Membership<'a> {
         }
     }
 
-    async fn look_up(&self, shape: &Arc<Shape>) -> Result<Unlisted<'a>> {
+    async fn look_up(&self, shape: &Arc<Shape>, server: &Server) -> Result<Unlisted<'a>> {
         let (id, name) = (shape.relation.id, &shape.relation.name);
-        let mut there = Source::connect_for_sql(self.subscription, &self.memory).await?.relatives(id).await?;
+        let mut there = server.connect_for_sql().await?.relatives(id).await?;
         there.extend(&shape.partitions);
         let catalog = self.leader.snapshot().await?.catalog().within(self.subscription.database);
         let local = replication::local_table(&catalog, name).ok();

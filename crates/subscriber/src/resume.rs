@@ -8,7 +8,7 @@ use memory::Account;
 use model::catalog::{LastTransaction, Lsn, Progress, SourcePosition, Subscription};
 use model::{Result, SqlError, SqlState};
 use replication::pgoutput::Event;
-use replication::{COPY_AGAIN, Source, Stream};
+use replication::{COPY_AGAIN, DIVERGED, Server, Source, Stream};
 
 use crate::overlap::{Finding, Overlap};
 
@@ -28,6 +28,8 @@ pub(crate) struct Resumption<'a> {
 /// A stream that begins with an overlap.
 pub(crate) struct Resumed {
     stream: Stream,
+    /// The one that sends the stream, and the only one that this try may ask anything.
+    pub server: Server,
     /// Set until the stream has come as far as the position.
     overlap: Option<Overlap>,
     divergence: SqlError,
@@ -99,8 +101,12 @@ impl Resumption<'_> {
         let Resumption { subscription, progress, memory, .. } = *self;
         let slot =
             subscription.slot.as_deref().ok_or_else(|| SqlError::internal("an enabled subscription has no slot"))?;
-        let mut source = Source::connect(subscription, memory).await?;
-        let end = source.end_of_log(progress.position).await?;
+        let mut source = Source::connect(subscription, progress.position, memory).await?;
+        let server = source.server.clone();
+        let end = source.end_of_log().await?;
+        if progress.position.is_none() {
+            source.check_has_listed(&subscription.tables).await?;
+        }
         let lost = || broken(format!("the publisher has no replication slot \"{slot}\", or has given up its log"));
         let mut found = source.slot(slot).await?.ok_or_else(lost)?;
         for _ in 0..SLOT_TRIES {
@@ -136,16 +142,16 @@ impl Resumption<'_> {
             Ok(Overlap::new(progress.last.as_ref(), confirmed.max(from), until.unwrap_or(position.lsn)))
         };
         let (_, start) = overlap(found.confirmed)?;
-        let stream = Stream::start(source, subscription, slot, start, publications, memory).await?;
+        let stream = Stream::start(source, slot, start, publications).await?;
         // Only now that the slot is held can nobody else move it.
-        let mut witness = Source::connect_for_sql(subscription, memory).await?;
+        let mut witness = server.connect_for_sql().await?;
         let confirmed = witness.slot(slot).await?.ok_or_else(lost)?.confirmed;
         let (mut overlap, _) = overlap(confirmed)?;
         if let Some(last) = progress.last.filter(|_| !overlap.has_seen_last()) {
             overlap.is_excused = witness.may_not_send_again(slot, publications, last).await?;
         }
         let overlap = Some(overlap);
-        Ok(Resumed { stream, overlap, divergence: self.divergence(), confirmed, position, end_of_log: end.lsn })
+        Ok(Resumed { stream, server, overlap, divergence: self.divergence(), confirmed, position, end_of_log: end.lsn })
     }
 
     fn divergence(&self) -> SqlError {
@@ -157,6 +163,6 @@ impl Resumption<'_> {
             )
         });
         let remedy = format!("If its disk was put back: {COPY_AGAIN}{way_on}");
-        broken("the publisher's log no longer has what was applied".to_owned()).hint(remedy)
+        broken(DIVERGED.to_owned()).hint(remedy)
     }
 }
