@@ -42,7 +42,7 @@ def check_copies_from_its_streams_server(pair, clone):
     with pair.connect_here() as holder:
         holder.execute("BEGIN; LOCK TABLE t")
         pair.alter("ENABLE")
-        pair.check(wait_for(lambda: rig.attempt(pair.here, "SELECT FROM pg_locks WHERE NOT granted") == [()]), "it waits for the lock")
+        pair.check(wait_for(lambda: rig.attempt(pair.here, "SELECT 1 FROM pg_locks WHERE NOT granted") == [(1,)]), "it waits for the lock")
         address.unlink()
         address.symlink_to(clone.folder)
     wait_for(lambda: rows(pair.here, "u") or pair.status("state") == "stopped")
