@@ -12,7 +12,7 @@ Those two are the same for each database of a server, for its standbys, and for 
 | Store the database's id | It needs a new format, and would not protect version 6. A slot's name is unique in its server and belongs to one database, which says as much. |
 | **Check the first connection against the position and the slot, and have each further one reach the same run of the same server** | The stream's overlap proves the history, and the postmaster's start time carries that proof to the copy and to every question. |
 
-A listing has no stream. It wants the slot in its database, a log that reaches the position, and a subscription that has not found the log diverged.
+A listing has no stream. It wants the slot in its database, and a log that reaches the position. A refresh also wants a subscription that has not found the log diverged.
 Before there is a position nothing is stored about the server, so the first stream checks each listed id against its name, and REFRESH matches by both.
 
 DROP is the documented remedy after a promotion, so it takes any timeline. There it leaves a slot that could be another subscriber's.
@@ -20,5 +20,5 @@ At another system it is refused, since going on would leave the real slot to fil
 
 ## What stays
 
-- A copy of the disk that has the slot, and whose log has grown past the position, passes a listing until the worker has read from it. It has the same ids for all tables that are older than the copy.
+- A copy of the disk that has the slot, and whose log has grown past the position, passes a listing until the worker has read from it, and one with `refresh = false` even then. It has the same ids for all tables that are older than the copy.
 - If both the database and `slot_name` are changed, only the overlap and the slot's position tell the new database from the old.

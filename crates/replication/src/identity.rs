@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use memory::Account;
-use model::catalog::{FailureKind, Progress, SourcePosition, SubscribedTable, Subscription};
+use model::catalog::{SourcePosition, SubscribedTable, Subscription};
 use model::{Result, SqlError, SqlState};
 
 use crate::connection::{Connection, lost};
@@ -119,15 +119,11 @@ impl Source {
     /// A copy of the source's disk has its identifier and its timeline, so this also wants the slot and the log up to the position.
     pub(crate) async fn connect_for_listing(
         subscription: &Subscription,
-        progress: &Progress,
+        position: Option<SourcePosition>,
         memory: &Account,
     ) -> Result<Source> {
-        let mut source = Source::connect(subscription, progress.position, memory).await?;
-        let Some(position) = progress.position else { return Ok(source) };
-        let failure = progress.failure.as_ref();
-        if let Some(failure) = failure.filter(|it| it.kind == FailureKind::Final || it.error.message == DIVERGED) {
-            return Err(failure.error.clone());
-        }
+        let mut source = Source::connect(subscription, position, memory).await?;
+        let Some(position) = position else { return Ok(source) };
         let Some(slot) = &subscription.slot else {
             let message = "without a slot, the publisher cannot be told from another";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).hint("Set slot_name first."));

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use model::catalog::{
-    Catalog, FailureKind, FormerTable, Lsn, Progress, QualifiedName, Relation, SourcePosition, Stretch,
+    Catalog, Failure, FailureKind, FormerTable, Lsn, Progress, QualifiedName, Relation, SourcePosition, Stretch,
     SubscribedTable, Subscription,
 };
 use model::version::{self, FormatVersion};
@@ -21,6 +21,7 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use sql::Refresh;
 
 use crate::definer::Definer;
+use crate::identity::DIVERGED;
 use crate::source::{Source, quoted_name};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -88,7 +89,12 @@ impl Definer<'_> {
         refresh: Option<Refresh>,
     ) -> Result<()> {
         let progress = self.catalog.progress_of(old.id);
-        let mut source = Source::connect_for_listing(new, &progress, self.memory).await?;
+        // Only the stream can tell a copy of the source's disk that has gone its own way.
+        let has_diverged = |it: &&Arc<Failure>| it.kind == FailureKind::Final || it.error.message == DIVERGED;
+        if let Some(failure) = progress.failure.as_ref().filter(has_diverged).filter(|_| refresh.is_some()) {
+            return Err(failure.error.clone());
+        }
+        let mut source = Source::connect_for_listing(new, progress.position, self.memory).await?;
         let mut listed_at = source.end_of_log().await?.lsn;
         let switches = new.publications != old.publications && progress.position.is_some();
         let mut unbroken: HashSet<_> = old.tables.iter().map(|table| table.source).collect();
