@@ -26,9 +26,11 @@ const MESSAGE_COPIES: usize = 4;
 const LONGEST_DESCRIPTION: usize = 1 << 20;
 /// `postgres-protocol` does not know this message, which begins a stream of changes.
 const COPY_BOTH_RESPONSE: u8 = b'W';
+const SAYS: &str = "the publisher says: ";
 /// Values must print as Ledgerline reads them, and no timeout or row policy of the role's may cut a copy short.
-/// The source frees the slot of a coordinator that has fallen silent after `wal_sender_timeout`.
-const SETTINGS: [(&str, &str); 15] = [
+/// The source frees the slot of a coordinator that has fallen silent after `wal_sender_timeout`, and ends its idle
+/// connections by keepalives. `tcp_user_timeout` would also end a copy that only waits for a lock here.
+const SETTINGS: [(&str, &str); 18] = [
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
     ("IntervalStyle", "postgres"),
@@ -44,6 +46,9 @@ const SETTINGS: [(&str, &str); 15] = [
     ("idle_session_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
     ("wal_sender_timeout", "20s"),
+    ("tcp_keepalives_idle", "10"),
+    ("tcp_keepalives_interval", "10"),
+    ("tcp_keepalives_count", "3"),
 ];
 
 trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -65,6 +70,11 @@ pub(crate) fn lost(error: impl std::fmt::Display) -> SqlError {
     SqlError::new(SqlState::CONNECTION_FAILURE, format!("lost the connection to the publisher: {error}"))
 }
 
+/// Whether the source has itself answered that it takes no connections, as it does while it shuts down.
+pub(crate) fn is_turned_away(error: &SqlError) -> bool {
+    error.state == SqlState::CONNECTION_FAILURE && error.message.starts_with(SAYS)
+}
+
 pub(crate) fn unexpected() -> SqlError {
     SqlError::new(SqlState::PROTOCOL_VIOLATION, "the publisher sent an unexpected message")
 }
@@ -84,7 +94,7 @@ impl Connection {
             _ => Some(crate::tls::connector(conninfo)?),
         };
         let is_tls_required = conninfo.get("sslmode").is_some_and(|mode| mode != "prefer");
-        let open = async {
+        let attempt = |tls| async move {
             let socket = dial(host, port, tls, is_tls_required).await.map_err(failed)?;
             let mut connection = Connection {
                 socket,
@@ -94,7 +104,18 @@ impl Connection {
                 failed_at: None,
             };
             connection.log_in(conninfo, name, is_walsender).await?;
-            Ok(connection)
+            Ok::<_, SqlError>(connection)
+        };
+        let may_fall_back = tls.is_some() && !is_tls_required;
+        let is_shut_out = |error: &SqlError| error.state == SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
+        let open = async {
+            match attempt(tls).await {
+                // As in libpq, `prefer` tries again in plain, for a source that takes only that.
+                Err(first) if may_fall_back && is_shut_out(&first) => {
+                    attempt(None).await.map_err(|second| if is_shut_out(&second) { first } else { second })
+                }
+                outcome => outcome,
+            }
         };
         let limit = Duration::from_secs(seconds.unwrap_or(DEFAULT_CONNECT_TIMEOUT));
         tokio::time::timeout(limit, open).await.map_err(|_| failed(io::ErrorKind::TimedOut.into()))?
@@ -290,7 +311,7 @@ impl Report {
             Some(state) if !state.as_str().starts_with("57P") => state,
             _ => SqlState::CONNECTION_FAILURE,
         };
-        let error = SqlError::new(state, format!("the publisher says: {}", self.field(b'M').unwrap_or_default()));
+        let error = SqlError::new(state, format!("{SAYS}{}", self.field(b'M').unwrap_or_default()));
         let error = self.field(b'D').into_iter().fold(error, SqlError::detail);
         self.field(b'H').into_iter().fold(error, SqlError::hint)
     }

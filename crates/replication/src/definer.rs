@@ -171,7 +171,7 @@ impl Definer<'_> {
             let start = match &new.slot {
                 Some(slot) if creates_slot => {
                     source.check_slot_name(slot).await?;
-                    let (temporary, start) = source.create_temporary_slot("nothing").await?;
+                    let (temporary, start) = source.create_temporary_slot("", "nothing").await?;
                     source.check_has_free_slot().await?;
                     temporary_slot = Some((source, temporary, slot.clone()));
                     Some(start)
@@ -246,6 +246,7 @@ impl Definer<'_> {
         if !is_same && source.slot(name).await?.is_some_and(is_anothers) {
             return Ok("left another subscriber's");
         }
+        source.end_copies(name).await?;
         Ok(if source.drop_slot(name).await? { "dropped" } else { "found no" })
     }
 }

@@ -9,12 +9,13 @@
 //! | `source`, `publications` | the questions about the log and slots, and about publications and their tables |
 //! | `snapshot` | the rows for a copy |
 //! | `pgoutput` | the decoder of changes |
-//! | `connection`, `tls`, `conninfo` | the wire, its encryption, and the connection string |
+//! | `connection`, `tls`, `certificates`, `conninfo` | the wire, its encryption, and the connection string |
 //!
 //! The messages, SCRAM and MD5 are those of the `postgres-protocol` crate. The `subscriber` crate applies the changes.
 //!
 //! Invariant: no error quotes any part of a connection string, except a host and a port that have been parsed.
 
+mod certificates;
 mod connection;
 mod conninfo;
 mod definer;
@@ -31,6 +32,7 @@ pub use definer::{Defined, Definer, NewSlot};
 pub use identity::{DIVERGED, Server};
 pub use listing::{local_table, shared_table};
 pub use publications::PublishedTable;
+pub use snapshot::{PendingSnapshot, Snapshot, SnapshotWait};
 pub use source::{COPY_AGAIN, Moment, Source, quoted, quoted_name};
 pub use stream::Stream;
 

@@ -56,7 +56,7 @@ pub(crate) fn number<T: std::str::FromStr>(row: &Row, column: usize) -> Result<T
     text(row, column)?.parse().map_err(|_| unexpected())
 }
 
-fn lsn(row: &Row, column: usize) -> Result<Lsn> {
+pub(crate) fn lsn(row: &Row, column: usize) -> Result<Lsn> {
     Lsn::parse(text(row, column)?).ok_or_else(unexpected)
 }
 
@@ -117,8 +117,8 @@ impl Source {
     }
 
     /// It waits for the source's open writes. Returns the slot's name, and the position from which it has changes.
-    pub(crate) async fn create_temporary_slot(&mut self, snapshot: &str) -> Result<(String, Lsn)> {
-        let name = format!("ledgerline_{:x}", rand::random::<u64>());
+    pub(crate) async fn create_temporary_slot(&mut self, prefix: &str, snapshot: &str) -> Result<(String, Lsn)> {
+        let name = format!("ledgerline_{prefix}{:x}", rand::random::<u64>());
         let sql = format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput (SNAPSHOT '{snapshot}')");
         Ok((name, lsn(&self.row(&sql).await?, 1)?))
     }
@@ -141,7 +141,7 @@ impl Source {
 
     /// Waits for the open writes. Every transaction that finishes after the position returned has begun after this call.
     pub(crate) async fn await_open_writes(&mut self) -> Result<Lsn> {
-        let (slot, lsn) = self.create_temporary_slot("nothing").await?;
+        let (slot, lsn) = self.create_temporary_slot("", "nothing").await?;
         self.connection.query(&format!("DROP_REPLICATION_SLOT {slot}")).await.map(|_| lsn)
     }
 

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{Connection, lost};
+use crate::connection::{Connection, is_turned_away, lost};
 use crate::identity::Server;
 use crate::pgoutput::Event;
 use crate::source::{COPY_AGAIN, Source, literal, quoted};
@@ -26,6 +26,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// Each status asks for a reply, and a source that is busy decoding mostly sends one every ten seconds.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENT_STATUS_INTERVAL: Duration = Duration::from_secs(10);
+/// While the buffer stays full, the source is asked this often whether it is shutting down.
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// An event, the memory that it takes, and its room in the buffer.
 type Buffered = (Event, usize, Option<OwnedSemaphorePermit>);
@@ -92,6 +94,13 @@ impl Peer {
     }
 }
 
+/// A source does not stop before all its changes are read, and says that it is stopping only after them.
+async fn await_shutdown(server: Server) {
+    while !server.connect_for_sql().await.is_err_and(|error| is_turned_away(&error)) {
+        tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
+    }
+}
+
 struct Receiver {
     connection: Connection,
     peer: Peer,
@@ -106,6 +115,7 @@ impl Receiver {
         statuses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut waiting: Option<(Event, usize)> = None;
         let mut heard = Instant::now();
+        let mut shutdown: Option<AbortOnDropHandle<()>> = None;
         loop {
             let wanted = waiting.as_ref().map(|(_, bytes)| BUFFER_BYTES.min(*bytes) as u32);
             tokio::select! {
@@ -117,6 +127,11 @@ impl Receiver {
                         }
                         // More statuses would only fill the socket.
                         statuses.reset_after(SILENT_STATUS_INTERVAL);
+                    }
+                    if wanted.is_none() || heard.elapsed() < SHUTDOWN_POLL_INTERVAL {
+                        shutdown = None;
+                    } else if shutdown.get_or_insert_with(|| self.watch_for_shutdown()).is_finished() {
+                        return Err(lost("it is shutting down"));
                     }
                     // Replies that are not being read would pile up.
                     self.send_status(Lsn(self.confirmed.load(Relaxed)), wanted.is_none()).await?;
@@ -149,6 +164,10 @@ impl Receiver {
                 }
             }
         }
+    }
+
+    fn watch_for_shutdown(&self) -> AbortOnDropHandle<()> {
+        AbortOnDropHandle::new(tokio::spawn(await_shutdown(self.peer.server.clone())))
     }
 
     async fn send_status(&mut self, flushed: Lsn, wants_reply: bool) -> Result<()> {

@@ -17,7 +17,7 @@ use model::catalog::{
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 use replication::pgoutput::Event;
-use replication::{Server, shared_table};
+use replication::{PendingSnapshot, Server, Snapshot, SnapshotWait, shared_table};
 use tokio::sync::Mutex;
 
 use crate::batch::{Batch, Search};
@@ -125,11 +125,19 @@ impl<'a> Follower<'a> {
         let tables = &self.subscription.tables;
         let needs_copy = self.stretch.is_none() && tables.iter().any(|table| table.needs_copy);
         // A transaction that cannot be applied is better found before a long copy than after it.
-        let copy_from = if tables.iter().all(|table| table.needs_copy) { position.lsn } else { stream.end_of_log };
+        let mut copy_from = if tables.iter().all(|table| table.needs_copy) { position.lsn } else { stream.end_of_log };
+        let mut pending_snapshot = None;
         loop {
             if needs_copy && self.batch.copied_at.is_none() && self.batch.reached >= copy_from && stream.is_checked() {
                 if self.batch.is_empty() {
-                    self.copy_tables(&stream.server).await?;
+                    let pending = match &mut pending_snapshot {
+                        Some(pending) => pending,
+                        none => none.insert(self.begin_snapshot(&stream.server).await?),
+                    };
+                    match pending.wait().await? {
+                        SnapshotWait::Ended(snapshot) => self.copy_tables(*snapshot).await?,
+                        SnapshotWait::NeedsConfirmation(lsn) => copy_from = lsn,
+                    }
                 }
                 self.batch.hurry(Instant::now());
             }
@@ -224,18 +232,27 @@ impl<'a> Follower<'a> {
         self.leader.begin().await?.commit(leader::Changes { catalog, ..Default::default() }).await
     }
 
-    async fn copy_tables(&mut self, server: &Server) -> Result<()> {
-        let awaiting = Vec::from_iter(self.subscription.tables.iter().filter(|table| table.needs_copy));
-        for table in &awaiting {
+    fn tables_to_copy(&self) -> impl Iterator<Item = &'a SubscribedTable> + use<'a> {
+        self.subscription.tables.iter().filter(|table| table.needs_copy)
+    }
+
+    async fn begin_snapshot(&mut self, server: &Server) -> Result<PendingSnapshot> {
+        for table in self.tables_to_copy() {
             self.check_has_no_earlier_rows(table).await.map_err(about(&table.name))?;
         }
-        let mut source = server.connect().await?;
-        self.batch.probed(source.latest_moment().await?);
-        let snapshot = source.take_snapshot().await?;
+        PendingSnapshot::begin(server, self.subscription.slot.as_deref().unwrap_or_default()).await
+    }
+
+    async fn copy_tables(&mut self, Snapshot { mut source, lsn: snapshot, moment }: Snapshot) -> Result<()> {
+        // The changes to these tables have been passed over up to there.
+        if self.batch.reached > snapshot {
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "the stream has passed the snapshot of a copy"));
+        }
+        self.batch.probed(moment);
         let mut published = source.published_tables(&self.subscription.publications).await?;
         published.retain(|table| self.membership.listed(table.id).is_some_and(|table| table.needs_copy));
         let found: HashSet<_> = published.iter().map(|table| table.id).collect();
-        if let Some(table) = awaiting.iter().find(|table| !found.contains(&table.source)) {
+        if let Some(table) = self.tables_to_copy().find(|table| !found.contains(&table.source)) {
             let error = SqlError::new(SqlState::UNDEFINED_TABLE, "a table that is to be copied is no longer published");
             return Err(about(&table.name)(error.hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.")));
         }

@@ -145,6 +145,7 @@ impl Resumption<'_> {
         let stream = Stream::start(source, slot, start, publications).await?;
         // Only now that the slot is held can nobody else move it.
         let mut witness = server.connect_for_sql().await?;
+        witness.end_copies(slot).await?;
         let confirmed = witness.slot(slot).await?.ok_or_else(lost)?.confirmed;
         let (mut overlap, _) = overlap(confirmed)?;
         if let Some(last) = progress.last.filter(|_| !overlap.has_seen_last()) {
