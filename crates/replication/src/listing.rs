@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use model::catalog::{
-    Catalog, FailureKind, FormerTable, Lsn, Progress, QualifiedName, Relation, SourcePosition, Stretch,
+    Catalog, Failure, FailureKind, FormerTable, Lsn, Progress, QualifiedName, Relation, SourcePosition, Stretch,
     SubscribedTable, Subscription,
 };
 use model::version::{self, FormatVersion};
@@ -21,6 +21,7 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use sql::Refresh;
 
 use crate::definer::Definer;
+use crate::identity::DIVERGED;
 use crate::source::{Source, quoted_name};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,7 +75,7 @@ impl Definer<'_> {
         how: Refresh,
     ) -> Result<SourcePosition> {
         // A table that is published after this has no change before it.
-        let end = source.end_of_log(None).await?;
+        let end = source.end_of_log().await?;
         new.tables = self.list_tables(source, new, &HashSet::new(), Some(how)).await?;
         new.listed_at = Some(end.lsn);
         Ok(end)
@@ -88,8 +89,13 @@ impl Definer<'_> {
         refresh: Option<Refresh>,
     ) -> Result<()> {
         let progress = self.catalog.progress_of(old.id);
-        let mut source = Source::connect(new, self.memory).await?;
-        let mut listed_at = source.end_of_log(progress.position).await?.lsn;
+        // Only the stream can tell a copy of the source's disk that has gone its own way.
+        let has_diverged = |it: &&Arc<Failure>| it.kind == FailureKind::Final || it.error.message == DIVERGED;
+        if let Some(failure) = progress.failure.as_ref().filter(has_diverged).filter(|_| refresh.is_some()) {
+            return Err(failure.error.clone());
+        }
+        let mut source = Source::connect_for_listing(new, progress.position, self.memory).await?;
+        let mut listed_at = source.end_of_log().await?.lsn;
         let switches = new.publications != old.publications && progress.position.is_some();
         let mut unbroken: HashSet<_> = old.tables.iter().map(|table| table.source).collect();
         // A table that has left the former publications has a gap. If one of those is missing, the stream will not pass that.
@@ -135,9 +141,11 @@ impl Definer<'_> {
         }
         let known = subscription.tables.iter().filter(|table| self.catalog.get(table.local).is_some());
         let known: HashMap<_, _> = known.map(|table| (table.source, table)).collect();
+        let has_position = self.catalog.progress_of(subscription.id).position.is_some();
         let mut tables = Vec::new();
         for published in published {
-            let known = known.get(&published.id);
+            // Until there is a position, the ids may be another server's.
+            let known = known.get(&published.id).filter(|known| has_position || known.name == published.name);
             let mut publications = published.publications;
             let (local, needs_copy) = match (known, refresh) {
                 (Some(known), _) if known.needs_copy => (known.local, true),

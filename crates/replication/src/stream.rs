@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use itertools::Itertools;
-use memory::{Account, Reservation};
-use model::catalog::{Lsn, Subscription};
+use memory::Reservation;
+use model::catalog::Lsn;
 use model::{Result, SqlError, SqlState};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{Connection, lost};
+use crate::connection::{Connection, is_turned_away, lost};
+use crate::identity::Server;
 use crate::pgoutput::Event;
-use crate::source::{COPY_AGAIN, Source, literal, number, quoted};
+use crate::source::{COPY_AGAIN, Source, literal, quoted};
 
 /// So much is read ahead, which lets the source decode while earlier changes are applied.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -25,6 +26,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// Each status asks for a reply, and a source that is busy decoding mostly sends one every ten seconds.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENT_STATUS_INTERVAL: Duration = Duration::from_secs(10);
+/// While the buffer stays full, the source is asked this often whether it is shutting down.
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// An event, the memory that it takes, and its room in the buffer.
 type Buffered = (Event, usize, Option<OwnedSemaphorePermit>);
@@ -38,17 +41,9 @@ pub struct Stream {
 
 impl Stream {
     /// If the slot has been confirmed beyond `from`, the source silently starts there instead.
-    pub async fn start(
-        mut source: Source,
-        subscription: &Subscription,
-        slot: &str,
-        from: Lsn,
-        publications: &[String],
-        memory: &Account,
-    ) -> Result<Stream> {
-        let _memory = memory.require(BUFFER_BYTES)?;
-        let pid = number(&source.row("SELECT pg_backend_pid()").await?, 0)?;
-        let peer = Peer { subscription: subscription.clone(), pid, memory: memory.clone() };
+    pub async fn start(source: Source, slot: &str, from: Lsn, publications: &[String]) -> Result<Stream> {
+        let _memory = source.server.memory.require(BUFFER_BYTES)?;
+        let peer = Peer { server: source.server, pid: source.pid };
         let mut connection = source.connection;
         let names = literal(&publications.iter().map(|name| quoted(name)).join(","));
         let options = format!("proto_version '1', publication_names {names}");
@@ -86,17 +81,23 @@ impl Stream {
 
 /// The source's process that sends the stream.
 struct Peer {
-    subscription: Subscription,
+    server: Server,
     pid: i32,
-    memory: Account,
 }
 
 impl Peer {
     /// PostgreSQL 15 says nothing while it passes over a large rewrite. One that had lost this end would have given up its slot.
     async fn is_at_work(&self) -> bool {
         let sql = format!("SELECT FROM pg_replication_slots WHERE active_pid = {}", self.pid);
-        let ask = async { Source::connect_for_sql(&self.subscription, &self.memory).await?.row(&sql).await };
+        let ask = async { self.server.connect_for_sql().await?.row(&sql).await };
         tokio::time::timeout(RECEIVE_TIMEOUT, ask).await.is_ok_and(|row| row.is_ok())
+    }
+}
+
+/// A source does not stop before all its changes are read, and says that it is stopping only after them.
+async fn await_shutdown(server: Server) {
+    while !server.connect_for_sql().await.is_err_and(|error| is_turned_away(&error)) {
+        tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
     }
 }
 
@@ -114,6 +115,7 @@ impl Receiver {
         statuses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut waiting: Option<(Event, usize)> = None;
         let mut heard = Instant::now();
+        let mut shutdown: Option<AbortOnDropHandle<()>> = None;
         loop {
             let wanted = waiting.as_ref().map(|(_, bytes)| BUFFER_BYTES.min(*bytes) as u32);
             tokio::select! {
@@ -125,6 +127,11 @@ impl Receiver {
                         }
                         // More statuses would only fill the socket.
                         statuses.reset_after(SILENT_STATUS_INTERVAL);
+                    }
+                    if wanted.is_none() || heard.elapsed() < SHUTDOWN_POLL_INTERVAL {
+                        shutdown = None;
+                    } else if shutdown.get_or_insert_with(|| self.watch_for_shutdown()).is_finished() {
+                        return Err(lost("it is shutting down"));
                     }
                     // Replies that are not being read would pile up.
                     self.send_status(Lsn(self.confirmed.load(Relaxed)), wanted.is_none()).await?;
@@ -157,6 +164,10 @@ impl Receiver {
                 }
             }
         }
+    }
+
+    fn watch_for_shutdown(&self) -> AbortOnDropHandle<()> {
+        AbortOnDropHandle::new(tokio::spawn(await_shutdown(self.peer.server.clone())))
     }
 
     async fn send_status(&mut self, flushed: Lsn, wants_reply: bool) -> Result<()> {

@@ -17,7 +17,7 @@ use model::catalog::{
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 use replication::pgoutput::Event;
-use replication::{Source, shared_table};
+use replication::{PendingSnapshot, Server, Snapshot, SnapshotWait, shared_table};
 use tokio::sync::Mutex;
 
 use crate::batch::{Batch, Search};
@@ -71,7 +71,7 @@ impl<'a> Follower<'a> {
             current.earlier.push(Stretch { publications: progress.publications.clone(), until: position });
         }
         let memory = target.session.memory().clone();
-        let membership = Membership::new(subscription, leader, memory.clone());
+        let membership = Membership::new(subscription, leader);
         Follower {
             subscription,
             leader,
@@ -107,7 +107,9 @@ impl<'a> Follower<'a> {
             self.current.followed_from = Some(stream.position.lsn);
         }
         match Box::pin(self.follow(&mut stream)).await {
-            Err(error) if stream.is_checked() && self.may_switch_early(&error).await? => self.switch_early().await,
+            Err(error) if stream.is_checked() && self.may_switch_early(&error, &stream.server).await? => {
+                self.switch_early().await
+            }
             outcome => outcome,
         }
     }
@@ -123,11 +125,19 @@ impl<'a> Follower<'a> {
         let tables = &self.subscription.tables;
         let needs_copy = self.stretch.is_none() && tables.iter().any(|table| table.needs_copy);
         // A transaction that cannot be applied is better found before a long copy than after it.
-        let copy_from = if tables.iter().all(|table| table.needs_copy) { position.lsn } else { stream.end_of_log };
+        let mut copy_from = if tables.iter().all(|table| table.needs_copy) { position.lsn } else { stream.end_of_log };
+        let mut pending_snapshot = None;
         loop {
             if needs_copy && self.batch.copied_at.is_none() && self.batch.reached >= copy_from && stream.is_checked() {
                 if self.batch.is_empty() {
-                    self.copy_tables(position).await?;
+                    let pending = match &mut pending_snapshot {
+                        Some(pending) => pending,
+                        none => none.insert(self.begin_snapshot(&stream.server).await?),
+                    };
+                    match pending.wait().await? {
+                        SnapshotWait::Ended(snapshot) => self.copy_tables(*snapshot).await?,
+                        SnapshotWait::NeedsConfirmation(lsn) => copy_from = lsn,
+                    }
                 }
                 self.batch.hurry(Instant::now());
             }
@@ -153,9 +163,9 @@ impl<'a> Follower<'a> {
                 return self.commit(position).await;
             }
             let is_keepalive = matches!(event, Event::Keepalive { .. });
-            self.take(event, bytes).await?;
+            self.take(event, bytes, &stream.server).await?;
             if self.batch.needs_probe(Instant::now()) {
-                self.probe().await;
+                self.probe(&stream.server).await;
             }
             if self.batch.open.is_none()
                 && self.batch.is_due(self.search, Instant::now())
@@ -185,15 +195,14 @@ impl<'a> Follower<'a> {
     }
 
     /// If it fails, the lag only looks greater. A connection that was kept would hold up a smart shutdown of the source.
-    async fn probe(&mut self) {
-        let (subscription, memory) = (self.subscription, &self.memory);
-        let ask = async { Source::connect_for_sql(subscription, memory).await?.latest_moment().await };
+    async fn probe(&mut self, server: &Server) {
+        let ask = async { server.connect_for_sql().await?.latest_moment().await };
         let moment = tokio::time::timeout(PROBE_TIMEOUT, ask).await.ok().and_then(Result::ok).flatten();
         self.batch.probed(moment);
     }
 
     /// Whether the former publications cannot give the very next transaction, and the next ones have all that they would.
-    async fn may_switch_early(&mut self, error: &SqlError) -> Result<bool> {
+    async fn may_switch_early(&mut self, error: &SqlError, server: &Server) -> Result<bool> {
         let Subscription { former_publications, publications, tables, slot, .. } = &**self.subscription;
         let (Some(stretch), Some(slot)) = (self.stretch, slot) else { return Ok(false) };
         if is_transient(error) || self.batch.has_several() {
@@ -201,7 +210,7 @@ impl<'a> Follower<'a> {
         }
         let next = former_publications.iter().find(|next| next.until > stretch.until);
         let next = next.map_or(publications, |next| &next.publications);
-        let mut source = Source::connect_for_sql(self.subscription, &self.memory).await?;
+        let mut source = server.connect_for_sql().await?;
         // A stop that can be mended is not given up for a publication that may be missing. One that was renamed looks new.
         let added = Vec::from_iter(next.iter().filter(|name| !stretch.publications.contains(name)).cloned());
         let is_only_way = error.state == SqlState::UNDEFINED_OBJECT;
@@ -223,24 +232,32 @@ impl<'a> Follower<'a> {
         self.leader.begin().await?.commit(leader::Changes { catalog, ..Default::default() }).await
     }
 
-    async fn copy_tables(&mut self, position: SourcePosition) -> Result<()> {
-        let awaiting = Vec::from_iter(self.subscription.tables.iter().filter(|table| table.needs_copy));
-        for table in &awaiting {
+    fn tables_to_copy(&self) -> impl Iterator<Item = &'a SubscribedTable> + use<'a> {
+        self.subscription.tables.iter().filter(|table| table.needs_copy)
+    }
+
+    async fn begin_snapshot(&mut self, server: &Server) -> Result<PendingSnapshot> {
+        for table in self.tables_to_copy() {
             self.check_has_no_earlier_rows(table).await.map_err(about(&table.name))?;
         }
-        let mut source = Source::connect(self.subscription, &self.memory).await?;
-        source.end_of_log(Some(position)).await?;
-        self.batch.probed(source.latest_moment().await?);
-        let snapshot = source.take_snapshot().await?;
+        PendingSnapshot::begin(server, self.subscription.slot.as_deref().unwrap_or_default()).await
+    }
+
+    async fn copy_tables(&mut self, Snapshot { mut source, lsn: snapshot, moment }: Snapshot) -> Result<()> {
+        // The changes to these tables have been passed over up to there.
+        if self.batch.reached > snapshot {
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "the stream has passed the snapshot of a copy"));
+        }
+        self.batch.probed(moment);
         let mut published = source.published_tables(&self.subscription.publications).await?;
         published.retain(|table| self.membership.listed(table.id).is_some_and(|table| table.needs_copy));
         let found: HashSet<_> = published.iter().map(|table| table.id).collect();
-        if let Some(table) = awaiting.iter().find(|table| !found.contains(&table.source)) {
+        if let Some(table) = self.tables_to_copy().find(|table| !found.contains(&table.source)) {
             let error = SqlError::new(SqlState::UNDEFINED_TABLE, "a table that is to be copied is no longer published");
             return Err(about(&table.name)(error.hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.")));
         }
         let emptied = source.hold(&published).await?;
-        let held_at = source.end_of_log(Some(position)).await?.lsn;
+        let held_at = source.end_of_log().await?.lsn;
         for table in published.iter().filter(|table| !emptied.contains(&table.id)) {
             let local = self.membership.listed(table.id).expect("the others were left out").local;
             self.target.copy(local, table, &mut source).await.map_err(about(&table.name))?;
@@ -268,7 +285,7 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    async fn take(&mut self, event: Event, bytes: usize) -> Result<()> {
+    async fn take(&mut self, event: Event, bytes: usize, server: &Server) -> Result<()> {
         let is_skipped = self.batch.open.is_some() && self.batch.open == self.subscription.skip;
         match event {
             Event::Keepalive { lsn, .. } => self.batch.reach(lsn),
@@ -281,14 +298,14 @@ impl<'a> Follower<'a> {
             Event::Relation(_) | Event::Other => {}
             _ if is_skipped => {}
             Event::Row(id, change) => {
-                if let Some((shape, to)) = self.admit(id).await? {
+                if let Some((shape, to)) = self.admit(id, server).await? {
                     self.pending.add(&shape, to, change)?;
                 }
             }
             Event::Truncate(ids) => {
                 for id in ids {
                     self.membership.note_truncate(id, self.batch.open.ok_or_else(out_of_order)?);
-                    if let Some((shape, to)) = self.admit(id).await? {
+                    if let Some((shape, to)) = self.admit(id, server).await? {
                         self.pending.truncate(&shape, to);
                     }
                 }
@@ -307,10 +324,10 @@ impl<'a> Follower<'a> {
     }
 
     /// Makes way for a change of the open transaction to this table of the source, unless it is passed over.
-    async fn admit(&mut self, id: u32) -> Result<Option<(Arc<Shape>, Destination)>> {
+    async fn admit(&mut self, id: u32, server: &Server) -> Result<Option<(Arc<Shape>, Destination)>> {
         let finish: Lsn = self.batch.open.ok_or_else(out_of_order)?;
         let shape = self.relations.shape(id)?;
-        let Some(to) = self.membership.destination(&shape, finish).await? else { return Ok(None) };
+        let Some(to) = self.membership.destination(&shape, finish, server).await? else { return Ok(None) };
         if self.pending.must_precede(&shape, to) {
             self.apply_pending().await?;
         }
