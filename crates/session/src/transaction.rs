@@ -355,7 +355,11 @@ impl Transaction {
         self.memory.guarded(|| view.catalog.with(&changes))?;
         // What the transaction has made itself, no other can change.
         let premises = view.catalog.premises(&changes).into_iter().filter(|it| view.snapshot.catalog().holds(it));
-        self.premises.extend(premises.map(|premise| (self.work.catalog.len(), premise)));
+        let seen = match &view.drift {
+            Some(drift) => view.snapshot.catalog().with_rights_of(&drift.now).seen_by(&changes),
+            None => view.snapshot.catalog().seen_by(&changes),
+        };
+        self.premises.extend(premises.chain(seen).map(|premise| (self.work.catalog.len(), premise)));
         let work = Arc::make_mut(&mut self.work);
         work.catalog.extend(changes);
         work.memory.extend(memory);

@@ -127,6 +127,19 @@ impl Definition {
         Self { terms: self.terms.iter().map(renumber).collect(), ..self.clone() }
     }
 
+    /// The same condition of a policy, for another table that has the same columns.
+    #[must_use]
+    pub fn on_table(&self, table: ObjectId) -> Self {
+        let mut range_table = self.range_table.to_vec();
+        let Some(first) = range_table.first_mut() else { return self.clone() };
+        let former = std::mem::replace(&mut first.relation, table);
+        let is_named = |term: &Term| matches!(term, Term::Constant(Value::Int(oid), Type::Reg(_)) if ObjectId(*oid as u32) == former);
+        let is_still_used = range_table.iter().any(|it| it.relation == former) || self.terms.iter().any(is_named);
+        let mut dependencies: Vec<_> = self.relations().map(|id| if id == former { table } else { id }).collect();
+        dependencies.extend(is_still_used.then_some(former));
+        Self { range_table: range_table.into(), dependencies: dependencies.into(), ..self.clone() }
+    }
+
     /// The same check, for a table whose columns have other numbers.
     #[must_use]
     pub fn renumbered(&self, new_number: impl Fn(ColumnNumber) -> ColumnNumber) -> Self {

@@ -33,6 +33,7 @@ mod resource_groups;
 mod restored;
 mod roles;
 mod routines;
+mod seen;
 mod sequences;
 mod spreading;
 mod storage_hints;

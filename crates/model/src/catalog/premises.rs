@@ -9,6 +9,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use super::changes::still_needed;
+use super::seen::{Seen, altered};
 use super::{
     Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TEMPLATE, TableColumn,
     changed_meanwhile,
@@ -34,13 +35,15 @@ pub enum Premise {
     Numbered(ObjectId, String, ColumnNumber),
     /// No other views or policies than these read a table or a partition, whose columns are getting other numbers.
     ReadOnlyBy(ObjectId, BTreeSet<ObjectId>),
+    /// What is dropped, or what rights are derived from, is as the transaction saw it.
+    AsSeen(ObjectId, Seen),
 }
 
 impl Premise {
     fn object(&self) -> ObjectId {
         match self {
             Premise::Exists(id) | Premise::Column(id, ..) | Premise::PrimaryKey(id, _) => *id,
-            Premise::Numbered(id, ..) | Premise::ReadOnlyBy(id, _) => *id,
+            Premise::Numbered(id, ..) | Premise::ReadOnlyBy(id, _) | Premise::AsSeen(id, _) => *id,
             Premise::SchemaNamed(id, _) | Premise::HoldsOnly(id, _) => *id,
             Premise::FirstLocale(_) | Premise::FirstIsEmpty => FIRST_LOCALE,
         }
@@ -83,6 +86,7 @@ impl Catalog {
                 self.root_table(*id).is_none_or(|table| !is_renumbered(name, *number, &table.columns))
             }
             Premise::ReadOnlyBy(id, views) => self.readers_of(*id).is_subset(views),
+            Premise::AsSeen(id, seen) => self.is_as_seen(*id, seen),
         }
     }
 
@@ -218,7 +222,9 @@ impl Catalog {
         // A cycle may be closed anywhere, so views are redefined one at a time.
         exclusive.extend(changes.iter().find_map(redefined_view).map(|_| DATABASE));
         exclusive.extend(changes.iter().any(changes_locale).then_some(FIRST_LOCALE));
+        exclusive.extend(self.claimed(changes));
         let mut all = exclusive.clone();
+        all.extend(changes.iter().filter_map(altered));
         all.extend(premises.iter().map(|premise| self.whole(premise.object())));
         let mode = |id| if exclusive.contains(&id) { LockMode::Exclusive } else { LockMode::Append };
         all.into_iter().map(|id| (guard(id), mode(id))).collect()
@@ -226,8 +232,11 @@ impl Catalog {
 
     /// Fails unless these changes, and what has been committed since they were bound, leave every definition whole.
     pub fn check_premises(&self, changes: &[CatalogChange], premises: &[Premise]) -> Result<()> {
-        if !premises.iter().all(|premise| self.holds(premise)) {
-            return Err(changed_meanwhile());
+        if let Some(untrue) = premises.iter().find(|premise| !self.holds(premise)) {
+            return Err(match untrue {
+                Premise::AsSeen(_, seen) => seen.conflict(),
+                _ => changed_meanwhile(),
+            });
         }
         let after = self.with(changes)?;
         if changes.iter().filter_map(redefined_view).any(|view| after.is_in_cycle(view)) {

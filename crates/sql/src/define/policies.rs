@@ -93,6 +93,16 @@ impl Definer<'_> {
         self.replace_access(table, |access| access.with_row_security(edit))
     }
 
+    /// Rows that move to a new partition stay under the row security of the one that they came from.
+    pub(super) fn copy_row_security(&mut self, from: ObjectId, to: ObjectId) -> Result<()> {
+        let Some(mut copy) = self.catalog.row_security(from).cloned() else { return Ok(()) };
+        for policy in &mut copy.policies {
+            policy.id = self.fresh_object();
+            policy.definitions_mut().for_each(|condition| *condition = condition.on_table(to));
+        }
+        self.edit_row_security(to, |security| *security = copy)
+    }
+
     fn require_plain_table(&self, id: ObjectId) -> Result<()> {
         let is_other = |it: &&Relation| it.noun() != "table" || it.as_table().is_some_and(|it| it.external.is_some());
         self.catalog.get(id).filter(is_other).map_or(Ok(()), |other| Err(wrong_kind(other.name(), "table")))

@@ -176,7 +176,8 @@ impl Definer<'_> {
     }
 
     /// `source` is its parent, or the partition whose rows and checks it takes over. It has that one's owner, and of its
-    /// grants only those that any new table would have. Copies of the others could outlive their originals.
+    /// grants only those that any new table would have. Copies of the others could outlive their originals. It does not get
+    /// its parent's policies, and so not the grants that those limit either.
     fn create_child(
         &mut self,
         parent: &Parent,
@@ -185,13 +186,16 @@ impl Definer<'_> {
         label: Option<String>,
     ) -> Result<ObjectId> {
         let id = self.fresh_object();
+        let escapes_policies =
+            source == parent.id() && self.catalog.row_security(source).is_some_and(|it| it.is_enabled);
         let source = self.catalog.access(source).ok_or_else(changed_meanwhile)?;
         let schema = self.catalog.schema_id(&name.schema);
         let mut access = self.catalog.access_of_new(ObjectClass::Relation, source.owner, schema);
         if let Some(grants) = &mut access.grants {
             let kept = source.effective_grants();
             for (grantee, given) in grants.clone().iter() {
-                let held = kept.iter().filter(|(role, _)| *role == grantee).map(|(_, held)| held).collect();
+                let may_keep = !escapes_policies || grantee == source.owner;
+                let held = kept.iter().filter(|(role, _)| may_keep && *role == grantee).map(|(_, held)| held).collect();
                 grants.revoke(grantee, given.difference(held));
             }
         }
@@ -294,7 +298,7 @@ impl Definer<'_> {
         halves.partitioning.partitions.retain(|partition| [Some(new), Some(id)].contains(&partition.id));
         halves.partitioning.branches.clear();
         edit.moves = Some(self.copy_rows(&old, &Arc::new(halves))?);
-        Ok(())
+        self.copy_row_security(id, new)
     }
 
     /// The bounds that are split off, and those that are left over.
