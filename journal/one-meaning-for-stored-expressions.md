@@ -29,7 +29,8 @@ came from a second way to make a binder, which is gone.
 3. **Moving the correlated condition down to its table, under a barrier,** mended the reproduction. Eight of 22 other shapes still failed, such as
    `key = wanted AND value::int = customer`. It would also have paired each row with every outer value of its key.
 4. **A semi join with the domain** was chosen. It leaves exactly the rows that PostgreSQL would meet for some outer row, and multiplies none.
-   With nothing hidden, only equalities that cannot fail are used. Beside hidden rows all are, though a range may then cost a nested loop.
+   With nothing hidden, only equalities that cannot fail are used. Where a view or a function reads hidden rows all are, though a range may then cost a nested loop.
+   That was first done beside any policy too, and [made plain subqueries quadratic](bugs/a-subquery-beside-a-policy-takes-the-square-of-its-rows.md).
 
 ## Labels of two moments
 

@@ -31,6 +31,9 @@ pub struct Columns {
     pub stable_values: HashSet<Expr>,
     /// Whether a policy or a barrier keeps rows from the user. No estimate or count of the plan's rows may then be shown.
     pub has_hidden_rows: bool,
+    /// Whether some of those are read by another's right, in a view or a function. A table's own policies do not count,
+    /// since they remove their rows before any other expression meets them.
+    pub reads_hidden_rows: bool,
     /// How many values the query may take from a sequence for which it also calls `setval`, if only running it can
     /// tell whether one row's call would miss another's.
     pub max_draws_beside_setval: Option<u64>,
@@ -63,6 +66,12 @@ impl Modifier {
 }
 
 impl Columns {
+    /// For a read by another's right, which may meet rows that the user must not see.
+    pub fn note_hidden_read(&mut self, is_hidden: bool) {
+        self.has_hidden_rows |= is_hidden;
+        self.reads_hidden_rows |= is_hidden;
+    }
+
     pub fn add(&mut self, name: impl Into<String>, ty: Type) -> Column {
         self.names.push(name.into());
         Column { id: ColumnId(self.names.len() as u32 - 1), ty }

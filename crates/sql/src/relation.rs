@@ -244,7 +244,7 @@ impl Binder<'_> {
                 self.relied_on.push(view.id);
                 let (mut plan, fields) = self.expand_view(view)?;
                 if self.catalog.access(view.id).is_some_and(|access| access.is_barrier) {
-                    self.columns.has_hidden_rows |= !self.catalog.owns(self.user(), view.id);
+                    self.columns.note_hidden_read(!self.catalog.owns(self.user(), view.id));
                     plan = Logical::Barrier { input: Box::new(plan) };
                 }
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };

@@ -73,7 +73,7 @@ impl Binder<'_> {
         if role != self.user() {
             let may_name = self.catalog.get(relation).is_some_and(|it| self.may_name(it.name()));
             let is_limited = self.catalog.limits_rows(self.user(), relation);
-            self.columns.has_hidden_rows |= is_limited;
+            self.columns.note_hidden_read(is_limited);
             self.usage.has_hidden_rows |= is_limited || !may_name || self.require(relation, any_of).is_err();
         }
         // Every statement that changes rows comes by here, except REFRESH.

@@ -30,7 +30,8 @@ impl Decorrelator<'_> {
         if outer.columns.is_empty() || subquery.is_volatile() || subquery.has_effect() {
             return Ok(());
         }
-        let selector = Selector { outer: ids(&outer.columns), domain, is_thorough: self.columns.has_hidden_rows };
+        let is_thorough = self.columns.has_hidden_rows && self.columns.reads_hidden_rows;
+        let selector = Selector { outer: ids(&outer.columns), domain, is_thorough };
         self.select(subquery, Vec::new(), false, &selector)
     }
 

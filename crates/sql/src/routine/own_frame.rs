@@ -52,7 +52,7 @@ impl Binder<'_> {
         if self.calls.tables_read[tables_before..].contains(&SYSTEM_STATE) {
             return Err(refusal("reading the catalog, a sequence or an external table"));
         }
-        self.columns.has_hidden_rows |= hides_values;
+        self.columns.note_hidden_read(hides_values);
         // A condition on the result could otherwise sink into the body's scans. A policy's verdict may, and so become a join.
         let is_verdict = !self.policies.is_empty() && value.ty() == model::Type::Bool;
         if hides_values && !is_verdict && self.deferred.any_in(&value) {
