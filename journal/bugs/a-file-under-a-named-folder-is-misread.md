@@ -6,7 +6,7 @@
 
 **Cause.** Whatever was not certain was not checked. With short rows allowed, a file was always taken to have the folder's columns. A folder named every column of a like name.
 
-**Fix.** A column must have one of the values that its folder may mean. Rows vote on whether they lack it, and give 22P04 if all read both ways. A binary row may lack such columns. A folder names only the column that matches it best.
+**Fix.** A column must have one of the values that its folder may mean. Under FILL MISSING FIELDS, a file gives 22P04 unless some row is too long to lack it. A binary row may lack such columns. A folder names only the column that matches it best.
 
 **Test.** `crates/cli/tests/bugs/loads/a-file-under-a-named-folder-is-misread.py`
 

@@ -108,8 +108,12 @@ impl Place {
     }
 }
 
-/// Reads manifests by their paths. Each is `None` if there is no such file.
-pub(crate) type ReadManifests<'a> = &'a dyn Fn(&[&str]) -> Result<Vec<Option<Vec<u8>>>>;
+/// Asks for files by their paths, whether or not a listing has met them.
+pub(crate) trait ExportStore {
+    /// Each is `None` if there is no such file.
+    fn read_manifests(&self, paths: &[&str]) -> Result<Vec<Option<Vec<u8>>>>;
+    fn has_any(&self, paths: &[String]) -> Result<bool>;
+}
 
 /// Lists again if a manifest names a file that the listing lacks, since the listing may have begun before the export ended.
 pub(crate) fn despite_late_files(list: impl Fn() -> Result<Vec<Listed>>) -> Result<Vec<Listed>> {
@@ -180,9 +184,9 @@ impl SeenExports {
         &self,
         files: Vec<Listed>,
         pattern: &[glob::Pattern],
-        read: ReadManifests,
+        store: &impl ExportStore,
     ) -> Result<Vec<Listed>> {
-        let unpublished = self.check_manifests(&files, pattern, read)?;
+        let unpublished = self.check_manifests(&files, pattern, store)?;
         let mut kept = Vec::new();
         let mut unfinished = None;
         for file in files {
@@ -204,7 +208,7 @@ impl SeenExports {
         &self,
         files: &[Listed],
         pattern: &[glob::Pattern],
-        read: ReadManifests,
+        store: &impl ExportStore,
     ) -> Result<BTreeSet<Place>> {
         // Each place has one of its files that was listed.
         let mut places = BTreeMap::new();
@@ -220,10 +224,10 @@ impl SeenExports {
         let mut unpublished = BTreeSet::new();
         for places in &places.into_iter().chunks(MANIFESTS_AT_ONCE) {
             let places = places.collect_vec();
-            let texts = read(&places.iter().map(|(place, _)| place.manifest.as_str()).collect_vec())?;
+            let texts = store.read_manifests(&places.iter().map(|(place, _)| place.manifest.as_str()).collect_vec())?;
             for ((place, file), text) in places.into_iter().zip(texts) {
                 match (text, file) {
-                    (Some(text), _) => self.check_files(&place, &text, file.is_some(), &listed, pattern)?,
+                    (Some(text), _) => self.check_files(&place, &text, file.is_some(), &listed, pattern, store)?,
                     (None, None) => {}
                     (None, Some(_)) if self.has_drafts_beside(&place) => _ = unpublished.insert(place),
                     (None, Some(file)) => return Err(without_manifest(file, &place.manifest)),
@@ -246,18 +250,18 @@ impl SeenExports {
         has_listed_file: bool,
         listed: &HashSet<&str>,
         pattern: &[glob::Pattern],
+        store: &impl ExportStore,
     ) -> Result<()> {
-        let mut has_remains = has_listed_file;
-        let mut missing = None;
-        for line in String::from_utf8_lossy(manifest).lines().filter(|line| !line.is_empty()) {
-            let Some(path) = line.strip_prefix(&place.within).map(|rest| join(&place.reached, rest)) else { continue };
-            if path.match_indices('/').any(|(end, _)| self.skipped.contains(&path[..end])) {
-                has_remains = true;
-            } else if missing.is_none() && !listed.contains(path.as_str()) && matches(pattern, &path) {
-                missing = Some(path);
-            }
+        let text = String::from_utf8_lossy(manifest);
+        let lines = text.lines().filter(|line| !line.is_empty());
+        let paths = lines.filter_map(|line| Some(join(&place.reached, line.strip_prefix(&place.within)?)));
+        let is_skipped = |path: &String| path.match_indices('/').any(|(end, _)| self.skipped.contains(&path[..end]));
+        let unlisted = paths.filter(|path| !listed.contains(path.as_str()) && matches(pattern, path));
+        let (skipped, missing): (Vec<_>, Vec<_>) = unlisted.partition(is_skipped);
+        let Some(path) = missing.first() else { return Ok(()) };
+        if !has_listed_file && !store.has_any(&skipped)? {
+            return Ok(());
         }
-        let Some(path) = missing.filter(|_| has_remains) else { return Ok(()) };
         Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("an export {LACKS_FILE} \"{path}\""))
             .hint(format!("To read the rest all the same, take that line out of \"{}\", or empty it.", place.manifest)))
     }

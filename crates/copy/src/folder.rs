@@ -16,7 +16,7 @@ use model::config::ArchiveSettings;
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
-use crate::export_parts::{MAX_MANIFEST_BYTES, SeenExports, despite_late_files};
+use crate::export_parts::{ExportStore, MAX_MANIFEST_BYTES, SeenExports, despite_late_files};
 use crate::listed::{Listed, Skip, is_hidden, is_match, join, split_name};
 use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
 
@@ -62,8 +62,7 @@ impl LoadFolder {
         }
         refuse_table_formats(&walk.files, |folder, format| walk.has_log(folder, format))?;
         let globs = steps.iter().map(|step| glob_of(step)).collect::<Result<Vec<_>>>()?;
-        let read = |paths: &[&str]| paths.iter().map(|path| self.read_manifest(path)).collect();
-        walk.exports.only_complete(walk.files, &globs, &read)
+        walk.exports.only_complete(walk.files, &globs, self)
     }
 
     fn read_manifest(&self, path: &str) -> Result<Option<Vec<u8>>> {
@@ -89,6 +88,22 @@ impl LoadFolder {
         let Some(real) = if_of_kind(found?, &name, Metadata::is_file)? else { return Ok(None) };
         let metadata = real.metadata().map_err(|error| unreadable(&name, error))?;
         version_of(name, &metadata).map(Some)
+    }
+
+    /// A path within the folder, with its links followed as far as they lead to something there.
+    pub(crate) fn real_name(&self, path: &str) -> Result<String> {
+        let (root, steps) = self.steps(path)?;
+        for depth in (1..=steps.len()).rev() {
+            let (way, rest) = steps.split_at(depth);
+            let real = match resolve(&root, &way.join("/")) {
+                Err(error) if is_of_load_folder(&error) && rest.is_empty() => return Err(error),
+                real => real.ok().flatten(),
+            };
+            if let Some(inside) = real.as_deref().and_then(|real| real.strip_prefix(&root).ok()) {
+                return Ok(rest.iter().fold(inside.to_string_lossy().into_owned(), |name, step| join(&name, step)));
+            }
+        }
+        Ok(steps.join("/"))
     }
 
     pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<File> {
@@ -141,6 +156,16 @@ impl LoadFolder {
     fn root(&self) -> Result<(&Path, PathBuf)> {
         let spelled = self.path.as_deref().ok_or_else(no_load_folder)?;
         Ok((spelled, spelled.canonicalize().map_err(|error| unreadable(&spelled.to_string_lossy(), error))?))
+    }
+}
+
+impl ExportStore for LoadFolder {
+    fn read_manifests(&self, paths: &[&str]) -> Result<Vec<Option<Vec<u8>>>> {
+        paths.iter().map(|path| self.read_manifest(path)).collect()
+    }
+
+    fn has_any(&self, paths: &[String]) -> Result<bool> {
+        Ok(paths.iter().find_map(|path| self.find(path).transpose()).transpose()?.is_some())
     }
 }
 
@@ -364,6 +389,26 @@ pub(crate) fn folder_failure(message: String) -> SqlError {
 /// Whether the load folder is the cause of an error, and not one of the cluster's own disks.
 pub fn is_of_load_folder(error: &SqlError) -> bool {
     error.detail.as_deref() == Some(FAULT_OF_FOLDER)
+}
+
+/// For a reader from whom rows may be hidden. The name of a folder may be a value of those rows, so she is told no path.
+/// The caller must replace the context.
+pub fn without_paths(error: SqlError) -> SqlError {
+    let may_have_path = |text: &String| text.contains(['/', '=']);
+    if ![&error.message].into_iter().chain(&error.detail).chain(&error.hint).any(may_have_path) {
+        return error;
+    }
+    let mut shown = if may_have_path(&error.message) {
+        SqlError::new(error.state, "a file cannot be read, and is not named since its rows may be hidden")
+            .hint("A role that reads the external table itself is told more.")
+    } else {
+        let plain = SqlError::new(error.state, error.message.clone());
+        error.hint.iter().filter(|hint| !may_have_path(hint)).fold(plain, SqlError::hint)
+    };
+    if let Some(detail) = error.detail.as_ref().filter(|detail| !may_have_path(detail)) {
+        shown = shown.detail(detail);
+    }
+    shown.retry(error.retry)
 }
 
 pub(crate) fn too_many_files() -> SqlError {

@@ -18,7 +18,7 @@ pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) ->
     if options.format == CopyFormat::Json {
         return true;
     }
-    // Rows may be short, and either reading gives them their folders' values. Otherwise a `WidthVote` decides.
+    // A short first row says nothing if rows may be short.
     if options.fills_missing_fields && !options.header {
         return false;
     }
@@ -102,79 +102,69 @@ fn without_padding(value: &[u8]) -> &[u8] {
     rest
 }
 
-/// Tells whether a file without a header lacks its folders' columns, where any one row may be bad or short. Each row has a vote.
+/// Tells whether a file without a header lacks its folders' columns, where any one row may be bad. Each row has a vote.
+///
+/// If rows may be short, no row can show that it lacks them. The file is then read as having them, and a row must prove that.
 pub struct WidthVote {
     /// The fields of a row that lacks those columns, and of one that has them.
     widths: [usize; 2],
     rows: [u64; 2],
-    /// If rows may be short, the positions and the folders' values of those columns.
-    in_folders: Vec<(usize, Option<Vec<u8>>)>,
-    /// Whether a short row has those values in those places, and so could be read both ways.
-    has_doubtful_row: bool,
+    /// If rows may be short, how many fields come before the first of those columns, and so mean the same either way.
+    certain_fields: Option<usize>,
 }
 
 impl WidthVote {
     /// `None` if there is no choice, or the first line may make it.
     pub fn new(path: &str, options: &CopyOptions) -> Option<Self> {
-        let all = options.column_names.len();
-        let stored = options
-            .column_names
-            .iter()
-            .filter(|name| spelling_in_path(path, name, &options.column_names).is_none())
-            .count();
+        let names = &options.column_names;
+        let is_in_path = |name: &String| spelling_in_path(path, name, names).is_some();
+        let first = names.iter().position(is_in_path)?;
+        let stored = names.iter().filter(|name| !is_in_path(name)).count();
         let is_delimited = matches!(options.format, CopyFormat::Text | CopyFormat::Csv);
-        let names = options.column_names.iter().enumerate().filter(|_| options.fills_missing_fields);
-        let in_folders: Vec<_> =
-            names.filter_map(|(at, name)| Some((at, spelling_in_path(path, name, &options.column_names)?))).collect();
+        let certain_fields = options.fills_missing_fields.then_some(first);
         // Columns that come last are filled in, whether or not the file is said to lack them.
-        let rows_decide = in_folders.first().map_or(options.may_reject_rows(), |(first, _)| *first < stored);
-        let vote = Self { widths: [stored, all], rows: [0; 2], in_folders, has_doubtful_row: false };
-        (stored < all && is_delimited && rows_decide && !options.header).then_some(vote)
+        let rows_decide = certain_fields.map_or(options.may_reject_rows(), |certain| certain < stored);
+        let vote = Self { widths: [stored, names.len()], rows: [0; 2], certain_fields };
+        (is_delimited && rows_decide && !options.header).then_some(vote)
     }
 
     pub fn count<'a>(&mut self, rows: impl Iterator<Item = &'a [u8]>, options: &CopyOptions) {
         let mut scratch = Vec::new();
-        for (row, width) in rows.filter_map(|row| Some((row, fields::width(row, options, &mut scratch)?))) {
-            let [short, full] = self.widths;
-            let may_be_short = !self.in_folders.is_empty();
-            if width == full || may_be_short && (short + 1..full).contains(&width) {
-                self.rows[1] += 1;
-            } else if width == short && may_be_short && self.has_folders_values(row, options) {
-                self.has_doubtful_row = true;
-            } else if width == short {
-                self.rows[0] += 1;
+        let [short, full] = self.widths;
+        let choices = match self.certain_fields {
+            Some(certain) => [certain + 1..=short, short + 1..=full],
+            None => [short..=short, full..=full],
+        };
+        for width in rows.filter_map(|row| fields::width(row, options, &mut scratch)) {
+            if let Some(choice) = choices.iter().position(|widths| widths.contains(&width)) {
+                self.rows[choice] += 1;
             }
         }
     }
 
-    fn has_folders_values(&self, row: &[u8], options: &CopyOptions) -> bool {
-        let values = fields::first_row(row, options).unwrap_or_default();
-        self.in_folders.iter().all(|(position, in_folder)| {
-            let is_null = |field| in_folder.as_deref() == Some(b"NULL") && repeats(field, None, options);
-            values.get(*position).is_none_or(|field| repeats(field, in_folder.as_deref(), options) || is_null(field))
-        })
-    }
-
     pub fn lacks_folders_columns(&self) -> bool {
-        self.rows[0] > self.rows[1]
+        self.certain_fields.is_none() && self.rows[0] > self.rows[1]
     }
 
-    /// Fails unless most rows of the whole file agree with how it was read.
+    /// Fails unless the rows of the whole file bear out how it was read.
     pub fn confirm(&self, was_taken_to_lack: bool) -> Result<()> {
-        let [lacking, having] = self.rows;
-        if lacking + having == 0 && !self.has_doubtful_row
-            || lacking != having && self.lacks_folders_columns() == was_taken_to_lack
-        {
+        let ([lacking, having], [short, full]) = (self.rows, self.widths);
+        let is_borne_out = match self.certain_fields {
+            Some(_) => having > 0,
+            None => lacking != having && self.lacks_folders_columns() == was_taken_to_lack,
+        };
+        if lacking + having == 0 || is_borne_out {
             return Ok(());
         }
-        let [short, full] = self.widths;
-        let detail = match lacking + having {
-            0 => format!("Its rows have {short} fields of {full}, with the folders' values in those columns' places."),
-            _ => format!("It has {lacking} rows of {short} fields, and {having} of {full}."),
-        };
-        Err(bad_format("cannot tell whether the file has the columns that its folders name")
-            .detail(detail)
-            .hint("Give it a header, or correct the rows that have the wrong number of fields."))
+        let error = bad_format("cannot tell whether the file has the columns that its folders name");
+        Err(match self.certain_fields {
+            Some(_) => error
+                .detail(format!("No row has over {short} fields of {full}, so each may lack those or the last ones."))
+                .hint("Give it a header. Or leave out FILL MISSING FIELDS, and list the columns that it has."),
+            None => error
+                .detail(format!("It has {lacking} rows of {short} fields, and {having} of {full}."))
+                .hint("Give it a header, or correct the rows that have the wrong number of fields."),
+        })
     }
 }
 

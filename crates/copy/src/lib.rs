@@ -40,7 +40,7 @@ mod yields;
 pub use self::parquet::{ParquetReader, ParquetScan};
 pub use bucket::{is_of_bucket, list_bucket};
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
-pub use folder::{LoadFolder, is_of_load_folder, no_load_folder, pattern_for};
+pub use folder::{LoadFolder, is_of_load_folder, no_load_folder, pattern_for, without_paths};
 pub use folder_filter::{FilteredReader, FolderFilter, list_filtered};
 pub use folder_threads::FolderThread;
 pub use folder_values::check_against_folders;

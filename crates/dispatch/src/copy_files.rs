@@ -133,7 +133,10 @@ impl Dispatch {
             if filter.as_ref().is_some_and(FolderFilter::may_skip) {
                 self.context.rules.record(Rule::PartitionPruning);
             }
-            let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
+            let context = |error: SqlError| {
+                let shown = if load.hides_values { copy::without_paths(error) } else { error };
+                shown.context(format!("external table {}", load.table_name))
+            };
             if load.origin.iceberg().is_some() {
                 let filled = self.fill_in_iceberg(query.to_mut(), (load, locations), filter.as_ref(), segments);
                 filled.boxed().await.map_err(context)?;

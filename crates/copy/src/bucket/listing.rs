@@ -10,7 +10,7 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 use plan::FileVersion;
 
 use super::{Key, REQUESTS_AT_ONCE};
-use crate::export_parts::{MAX_MANIFEST_BYTES, SeenExports, despite_late_files};
+use crate::export_parts::{ExportStore, MAX_MANIFEST_BYTES, SeenExports, despite_late_files};
 use crate::folder::{MAX_FILES, glob_of, too_many_files};
 use crate::listed::{Listed, Skip, is_hidden, is_match, join, split_name, steps_of};
 use crate::table_formats::{MAX_LOG_ENTRIES, TABLE_FORMATS, TableFormat, refuse_table_formats};
@@ -69,23 +69,42 @@ fn list_once(bucket: &str, pattern: &str, skip: Option<Skip>) -> Result<Vec<List
     let plain_steps = ["s3:", "", bucket].into_iter().chain(steps[..plain].iter().copied());
     let plain_globs = plain_steps.map(|step| glob_of(&crate::pattern_for(step)));
     let pattern = plain_globs.chain(globs.into_iter().map(Ok)).collect::<Result<Vec<_>>>()?;
-    walk.seen.into_inner().exports.only_complete(files, &pattern, &|urls| read_manifests(&start, urls))
+    walk.seen.into_inner().exports.only_complete(files, &pattern, &start)
 }
 
-fn read_manifests(start: &Key, urls: &[&str]) -> Result<Vec<Option<Vec<u8>>>> {
-    // Files that were moved up may have their manifest's place above the bucket itself.
-    let key = |url| plan::bucket_and_key(url).filter(|(bucket, _)| *bucket == start.bucket).map(|(_, key)| key);
-    let keys = urls.iter().map(|url| key(url).map(|key| Key::new(&start.bucket, key)).transpose());
-    let keys = keys.collect::<Result<Vec<_>>>()?;
-    let read = async |key: &Option<Key>| {
-        let Some(key) = key else { return Ok(None) };
-        match key.store.get(&key.path).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Ok(found) if found.meta.size > MAX_MANIFEST_BYTES => Ok(Some(Err(too_many_files()))),
-            found => Ok(Some(Ok(found?.bytes().await?.to_vec()))),
+impl ExportStore for Key {
+    fn read_manifests(&self, urls: &[&str]) -> Result<Vec<Option<Vec<u8>>>> {
+        let keys = urls.iter().map(|url| key_beside(self, url)).collect::<Result<Vec<_>>>()?;
+        let read = async |key: &Option<Key>| {
+            let Some(key) = key else { return Ok(None) };
+            match key.store.get(&key.path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Ok(found) if found.meta.size > MAX_MANIFEST_BYTES => Ok(Some(Err(too_many_files()))),
+                found => Ok(Some(Ok(found?.bytes().await?.to_vec()))),
+            }
+        };
+        self.wait(futures::future::try_join_all(keys.iter().map(read)))?.into_iter().map(Option::transpose).collect()
+    }
+
+    fn has_any(&self, urls: &[String]) -> Result<bool> {
+        let exists = async |key: &Key| match key.store.head(&key.path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true),
+        };
+        for urls in urls.chunks(REQUESTS_AT_ONCE) {
+            let keys = urls.iter().map(|url| key_beside(self, url)).collect::<Result<Vec<_>>>()?;
+            if self.wait(futures::future::try_join_all(keys.iter().flatten().map(exists)))?.contains(&true) {
+                return Ok(true);
+            }
         }
-    };
-    start.wait(futures::future::try_join_all(keys.iter().map(read)))?.into_iter().map(Option::transpose).collect()
+        Ok(false)
+    }
+}
+
+/// `None` if it is not in the same bucket. Files that were moved up may have their manifest's place above the bucket itself.
+fn key_beside(start: &Key, url: &str) -> Result<Option<Key>> {
+    let found = plan::bucket_and_key(url).filter(|(bucket, _)| *bucket == start.bucket);
+    found.map(|(bucket, key)| Key::new(bucket, key)).transpose()
 }
 
 /// Goes down a level at a time for as long as a folder may be passed over, and then lists all that is beneath.

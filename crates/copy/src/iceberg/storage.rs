@@ -54,11 +54,11 @@ impl Lake {
         }
     }
 
-    /// The one spelling of a path, by which it can be told whether it lies within another. It opens no file.
+    /// Where a path really leads, by which it can be told whether it lies within another.
     pub(super) fn name_of(&self, path: &str) -> Result<String> {
         match bucket_and_key(path) {
             Some((bucket, key)) => Ok(Key::new(bucket, key)?.url().trim_end_matches('/').to_owned()),
-            None => self.folder().steps(path).map(|(_, steps)| steps.join("/")),
+            None => self.folder().real_name(path),
         }
     }
 

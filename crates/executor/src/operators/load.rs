@@ -142,7 +142,7 @@ fn without_hidden_values(rows: Rows, copy: &CopyIn) -> Rows {
             Ok(error) => SqlError::new(error.state, "a row is not valid, and is not shown since it may be hidden")
                 .hint("A role that reads the external table itself is told more.")
                 .context(&place),
-            Err(error) => error.context(&place),
+            Err(error) => copy::without_paths(error).context(&place),
         }
     }))
 }

@@ -163,6 +163,13 @@ impl Session {
         if !knows_table && self.count_rows_of(table, Some(1), catalog, client).await? > 0 {
             return Err(has_unlogged_rows(log, table, may_belong.then(|| giving(log, owner))));
         }
+        // The log of one partition says nothing of the others that it is about to stand for.
+        let served = if may_adopt { owner } else { table };
+        for partition in partitions_unknown_to(&rounds, served, catalog, &restores) {
+            if self.count_rows_of(&partition, Some(1), catalog, client).await? > 0 {
+                return Err(has_unlogged_rows(log, served, may_belong.then(|| giving(log, owner))));
+            }
+        }
         Ok(may_adopt.then(|| log.give_file_log(FileLogOf::new(owner.id))))
     }
 
@@ -189,6 +196,25 @@ impl Session {
         self.leave(frame);
         rows?.first().and_then(|row| row[0].as_int()).ok_or_else(|| SqlError::internal("a count gave no number"))
     }
+}
+
+/// The lowest partitions of a table that no round has filled, or has been a load of, by their name or that of a table above.
+fn partitions_unknown_to(
+    rounds: &[Round],
+    table: &Table,
+    catalog: &Catalog,
+    restores_of_log: &BTreeSet<i64>,
+) -> Vec<Arc<Table>> {
+    let relname = relname_of(&table.name);
+    if rounds.iter().any(|round| round.relname == relname) {
+        return Vec::new();
+    }
+    let is_unknown = |partition: &Arc<Table>| {
+        let identity = Identity::of(partition, catalog, restores_of_log);
+        !rounds.iter().any(|round| identity.is_named_by(round) || identity.has_some_rows_of(round))
+    };
+    let lowest = catalog.descendants(table.id).into_iter().filter(|id| catalog.descendants(*id).is_empty());
+    lowest.filter_map(|id| catalog.table_of(catalog.get(id)?)).filter(is_unknown).collect()
 }
 
 /// The statement by which the owner says that a log is in step with a table.

@@ -31,7 +31,9 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     expect("no_value", "id int, v int", "v=many", "1,7\n", "", "55000")
 
     fill, columns = "(FILL MISSING FIELDS)", "id int, day int, n int, m int"
-    expect("lacking", columns, "day=3", "1,3,8\n2,5,9\n3\n", fill, ["(1,3,3,8)", "(2,3,5,9)", "(3,3,,)"])
+    expect("lacking", columns, "day=3", "1,3,8\n2,5,9\n3\n", fill, "22P04")
+    expect("lacking_with_a_header", columns, "day=3", "id,n,m\n1,3,8\n2,5,9\n3\n", "(HEADER FILL MISSING FIELDS)", ["(1,3,3,8)", "(2,3,5,9)", "(3,3,,)"])
+    expect("short_and_differs", columns, "day=3", "1,4,8\n2,4,8\n3,3,5,9\n", fill, "55000")
     expect("with_it", columns, "day=3", "1,3,8\n2,3,5,9\n", fill, ["(1,3,8,)", "(2,3,5,9)"])
     expect("doubtful", columns, "day=3", "1,3,8\n", fill, "22P04")
     expect("at_the_end", "id int, n int, day int", "day=3", "1,3\n2\n", fill, ["(1,3,3)", "(2,,3)"])
