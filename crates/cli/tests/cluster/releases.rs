@@ -192,6 +192,11 @@ async fn what_worked_at_version_6_needs_no_later_form() {
         );
         assert_eq!(session.value(&first).await, "998");
         assert_eq!(session.value("SELECT count(*) FROM pg_description WHERE description = 'Paid'").await, "1");
+        let far =
+            "CREATE EXTERNAL TABLE work.far (n int) LOCATION ('t/metadata/1.metadata.json', 'other') FORMAT 'iceberg'";
+        if version == 6 {
+            assert!(session.error(far).await.starts_with("55000"), "a form of version 7 waits for the raise");
+        }
         session.run("DROP SCHEMA work CASCADE").await;
         cluster.ledgerline(&["raise-version"]).await.unwrap();
     }
