@@ -6,7 +6,7 @@ A figure is what was measured at the time, on the machine that the entry names. 
 
 | Area | Entries |
 | --- | --- |
-| Foundations | [Why not DataFusion](why-not-datafusion.md) · [the parser](parser.md) · [borrowed SQL](warehouse-sql.md) · [stored definitions](stored-definitions.md), [and their one meaning](one-meaning-for-stored-expressions.md) · [numerics](numerics.md) · [arrays](arrays.md) · [the column file, and why not Parquet](file-format.md) · [its layout on a slow disk](file-layout.md) · [metadata by column](metadata-by-column.md) · [fewer bytes](fewer-bytes.md) · [text, wide rows and look-ups in it](text-storage.md) · [a declared order](declared-order.md) · [updates as patches](patches.md) · [formats that can change](formats.md) · [one served version](one-served-version.md) · [names](names.md) · [parts of the binder and the session](parts-of-the-binder-and-session.md) |
+| Foundations | [Why not DataFusion](why-not-datafusion.md) · [the parser](parser.md) · [borrowed SQL](warehouse-sql.md) · [stored definitions](stored-definitions.md), [and their one meaning](one-meaning-for-stored-expressions.md) · [what a commit saw](what-a-commit-saw.md) · [numerics](numerics.md) · [arrays](arrays.md) · [the column file, and why not Parquet](file-format.md) · [its layout on a slow disk](file-layout.md) · [metadata by column](metadata-by-column.md) · [fewer bytes](fewer-bytes.md) · [text, wide rows and look-ups in it](text-storage.md) · [a declared order](declared-order.md) · [updates as patches](patches.md) · [formats that can change](formats.md) · [one served version](one-served-version.md) · [names](names.md) · [parts of the binder and the session](parts-of-the-binder-and-session.md) |
 | Durability | [storage](storage.md) · [following PostgreSQL](subscriptions.md) · [unreadable is not absent](unreadable-is-not-absent.md) · [the hosts as witnesses](witnesses.md) · [lost logs](lost-logs.md) · [deep segments](deep-segments.md) · [partitions, and the layout in the log](layout-in-the-log.md) · [partitions in SQL](partitions.md) · [commit across segments](commit-across-segments.md) · [the coordinators' log](coordinator-log.md) · [failures around a coordinator's move](failures-around-a-move.md) · [failover](failover.md) · [half failures and power cuts](half-failures-and-power-cuts.md) · [a degraded host](degraded-hosts.md) · [either copy answers](either-copy.md) · [on separate machines](failover-on-separate-machines.md) · [stalls](stalls.md) · [writes that survive a fault](surviving-writes.md) · [a link that crawls](a-link-that-crawls.md) · [slow or dead](slow-or-dead.md) · [silence after a change](silence-after-a-change.md) · [grants as given](grants-as-given.md) · [one deadline for sessions](one-deadline-for-sessions.md) · [progress, not liveness](progress.md) · [a busy disk](busy-disks.md) · [sessions on every coordinator](sessions-on-every-coordinator.md) · [keeping finished work](keeping-finished-work.md) · [keeping a long join's work](keeping-long-joins.md) · [failed dials](failed-dials.md) · [finding the cluster](finding-the-cluster.md) · [founding by command](founding.md) · [installing](installing.md) · [racks](racks.md) · [growing and shrinking](growth.md) · [rebuilding](rebuilding.md) · [a rebuild gives way](rebuilding-gives-way.md) · [a budget for disks](disk-budget.md) · [the archive](archive.md) · [a second site, and rollback](second-site.md) · [a follower's history](a-followers-history.md) · [what gives way to what](giving-way.md) · [several disks](several-disks.md) · [undo](undo.md) · [trusting the past](trusting-the-past.md) · [transactions that outlast their leader](inheriting-transactions.md) · [the archive as a third copy](third-copy.md) · [can a segment be made whole?](whole-or-not.md) · [room counts once it is free](room-counts-once-it-is-free.md) · [which tables a subscription follows](subscription-membership.md), [and from which server](publisher-identity.md) |
 | Changing data | [rules for reading files](reading-by-rule.md) · [keys, MERGE and ON CONFLICT](keys.md) · [row locks](row-locks.md) · [granting rows together](row-sets.md) · [attempts that do not count](attempts.md) · [holding writers back](back-pressure.md) · [foreign keys](foreign-keys.md) · [cascades that meet](cascades-that-meet.md) · [keys that change hands](keys-that-change-hands.md) · [sequences](sequences.md) · [numbering the lines of a COPY](numbering-the-lines-of-a-copy.md) · [whole exports](whole-exports.md), [and their manifests](export-manifests.md) · [stale file logs](file-logs.md) · [functions](functions.md) · [functions over batches](functions-over-batches.md) · [batches of INSERTs](batches-of-inserts.md) · [altering a table while it is loaded](altering.md) · [Iceberg](iceberg.md) · [sorted loads](sorted-loads.md) · [long writes in rounds](writes-in-rounds.md) |
 | Checking it | [one queue for all tests](one-test-queue.md) · [breaking the rules of 0.5](breaking-the-rules.md) · [the promises, from outside](checking-the-promises.md) · [simulating the real store, and attempts](simulating-the-store.md) · [fuzzing the decoders](fuzzing-the-decoders.md) · [features in pairs](features-in-pairs.md) · [what reviews left](leftovers.md) · [checking restores](checking-restores.md) |
