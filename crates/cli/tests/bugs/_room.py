@@ -56,8 +56,8 @@ def now(db):
     return db.execute("SELECT clock_timestamp()::text").fetchone()[0]
 
 
-def shed_on_primary(cluster, db, disks, segment):
-    """Has a load cost one segment's primary its history, and returns when the mirror leads. The disk then has 120 MiB free.
+def shed_on_primary(cluster, db, disks, segment, awaits_mirror=True):
+    """Has a load cost one segment's primary its history and, with `awaits_mirror`, returns when the mirror leads. The disk then has 120 MiB free.
 
     It takes four hosts of one segment each.
     """
@@ -69,4 +69,5 @@ def shed_on_primary(cluster, db, disks, segment):
     load = f"INSERT INTO shed_load SELECT * FROM shed_load WHERE gp_segment_id = {segment}"
     require(lambda: rig.attempt(db, load).startswith("INSERT"), "history makes room for a load")
     leave_free([disks[segment]], 120)
-    require(lambda: not cluster.processes(host=f"h{segment}", role="primary", segment=segment) and cluster.status()["healthy"], "the mirror leads")
+    if awaits_mirror:
+        require(lambda: not cluster.processes(host=f"h{segment}", role="primary", segment=segment) and cluster.status()["healthy"], "the mirror leads")

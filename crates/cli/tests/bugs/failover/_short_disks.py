@@ -31,7 +31,7 @@ def read_the_past(is_loaded):
             rig.undecided("the past could not be read before the fault")
         filler = disks[3] / "filler"
         if is_loaded:
-            shed_on_primary(cluster, db, disks, 3)
+            shed_on_primary(cluster, db, disks, 3, awaits_mirror=False)
         else:
             with open(filler, "wb") as file:
                 os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disks[3]).free - (130 << 20))
