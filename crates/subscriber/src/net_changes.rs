@@ -93,7 +93,7 @@ impl NetChanges {
         if let (Some(old), Some(new)) = (&old, &mut new) {
             self.relation.identity.iter().for_each(|&column| fill(&mut new[column], &old[column]));
         }
-        let earlier = old.as_ref().map(|old| self.take_live(old)).transpose()?.flatten();
+        let earlier = old.as_ref().map(|old| self.take_live(old, new.is_some())).transpose()?.flatten();
         let position = earlier.unwrap_or(self.rows.len());
         if let Some(new) = new.as_ref().filter(|_| !self.relation.identity.is_empty()) {
             self.by_identity.entry(self.identity_of(new)?).or_default().live.push(position);
@@ -107,7 +107,7 @@ impl NetChanges {
         Ok(())
     }
 
-    fn take_live(&mut self, row: &Tuple) -> Result<Option<usize>> {
+    fn take_live(&mut self, row: &Tuple, is_update: bool) -> Result<Option<usize>> {
         let identity = self.identity_of(row)?;
         let bearers = self.by_identity.entry(identity).or_default();
         let found = bearers.live.pop();
@@ -115,7 +115,9 @@ impl NetChanges {
         if self.relation.has_full_identity {
             return Ok(found);
         }
-        if !bearers.live.is_empty() {
+        // Two stored rows with one identity can both be deleted, but an update would give them the same new version.
+        let is_stored_twice = found.is_none() && bearers.is_stored;
+        if !bearers.live.is_empty() || is_stored_twice && is_update {
             return Err(unclear_identity());
         }
         bearers.is_stored |= found.is_none();
