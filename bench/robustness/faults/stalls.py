@@ -154,6 +154,8 @@ def reads_go_forward_while_the_leaders_log_lags(rig):
 
     with traced([leader["pid"]], "write,writev,sendto,sendmsg", "delay_exit=5ms"), meanwhile(write, *map(reader, HOSTS[:3] * 2)):
         time.sleep(20)
+        # The tracer may get little of a busy machine, so the stalls go on until enough has been committed under them.
+        wait_for(lambda: latest[0] > 10, 300)
     require(latest[0] > 10, "hardly anything was committed, so nothing was tested")
     require(not steps_back, f"{len(steps_back)} reads went back in time: {steps_back[:3]}")
 

@@ -27,9 +27,9 @@ pub(crate) struct Kept {
 }
 
 impl Kept {
-    /// It takes at most a sixteenth of the process's cap.
+    /// It takes at most a thirty-second of the process's cap.
     pub fn new(cap_bytes: usize) -> Kept {
-        Kept { answers: answers::Answers::new(cap_bytes / 16) }
+        Kept { answers: answers::Answers::new(cap_bytes / 32) }
     }
 
     pub fn clear(&self) {
