@@ -1,4 +1,4 @@
-"""A policy calls a PL/pgSQL function for each row, which looks the row up in an external table. Under `ledgerline.as_of` the policy's table now gives 0A000. Release 0.5 read it.
+"""A policy calls a PL/pgSQL function for each row, which looks the row up in an external table. Under `ledgerline.as_of` the policy's table must still be read.
 
 Promise: docs/row-security.md: in the past, policies and their subqueries and functions read the present. So the external table is not read in the past.
 Control: the same function over an ordinary table.
