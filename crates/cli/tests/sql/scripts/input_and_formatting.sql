@@ -24,7 +24,10 @@ SELECT timestamp '294250-01-01';
 -- Intervals.
 SELECT interval '2.5 microseconds', interval '-1.5 us';
 SELECT interval 'P0003-04-05T06:07:08', interval 'P00030405T060708', interval 'P2e1D';
-SELECT interval '-9223372036854775808 us';
+-- PostgreSQL 15 cannot read the least interval as it prints it, so no view of that literal can be remade there.
+SELECT '-9223372036854775808 us'::text::interval;
+-- expect: true
+SELECT (interval '-9223372036854775808 us')::text = '-2562047788:00:54.775808' AND interval '-9223372036854775808 us' = '-2562047788:00:54.775808';
 SELECT interval '2:00 3 ms';
 SELECT interval '2000000000 years';
 
