@@ -24,8 +24,10 @@ with ThreadPoolExecutor() as threads, Machines() as machines:
     if not eventually(lambda: rig.attempt(watcher, is_asleep) == [(1,)], 20):
         rig.undecided("the statement did not begin")
     impair(machines, standby)
+    # The 57P03 for want of a leader comes only seconds before the coordinator ends its sessions. An election begins much sooner.
+    watcher.execute("SET statement_timeout = '10s'")
     send(signal.SIGSTOP, [pid for host in "abc" if host != here for pid in machines.pids(host)])
-    if not eventually(lambda: rig.attempt(watcher, "SELECT count(*) FROM t") == "57P03", 30) or outcome.done():
+    if not eventually(lambda: rig.attempt(watcher, "SELECT count(*) FROM t") in ("57014", "57P03"), 30) or outcome.done():
         rig.undecided("no statement is running on a coordinator without a leader")
     try:
         sleeper.cancel_safe(timeout=DRIVER_TIMEOUT)
